@@ -423,7 +423,7 @@ fn join_cookies(fields: &mut Vec<Field>) -> usize {
     fields[first].value.len()
 }
 
-fn spell_address(address: IpAddr) -> Bytes {
+pub(crate) fn spell_address(address: IpAddr) -> Bytes {
     const LONGEST: usize = 45;
     let mut text = [0; LONGEST];
     let mut rest = &mut text[..];

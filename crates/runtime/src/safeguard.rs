@@ -46,6 +46,10 @@ safeguards! {
     GatewayError,
     /// Under `settle_path`, nor is any error that names no attempt.
     UnnamedError,
+    /// A rewritten path must pass the guards of the routes that own it.
+    OwnersGuards,
+    /// No client's header passes for a verified claim.
+    ForgedClaim,
     /// The cache stores only what is marked as shareable.
     Shareable,
     /// A default lifetime stores no unmarked answer to a request with credentials.

@@ -46,6 +46,7 @@ pub(crate) fn play(seed: u64) {
 async fn start() {
     let world = world();
     world.operator.init().await;
+    spawn_local(world.issuer.keep_rotating());
     for backend in &world.backends {
         spawn_local(backend.supervise(requests::serve_others));
     }

@@ -12,6 +12,7 @@ use larkwire_runtime::tls::{ClientTls, ServerTls};
 use rustls::sign::CertifiedKey;
 use toml::Spanned;
 
+use super::route::presets;
 use super::values::Location;
 use super::{
     BackendsFile, Config, ConfigError, DirectoryFile, File, PoolConfig, PoolSettings, RouteConfig,
@@ -34,7 +35,11 @@ pub(super) struct Source<'a> {
 
 impl Source<'_> {
     pub(super) fn parse(&self) -> Result<Config, ConfigError> {
-        self.check(toml::from_str(self.text).map_err(|error| self.error(error.span(), error.message()))?)
+        let mut file: File =
+            toml::from_str(self.text).map_err(|error| self.error(error.span(), error.message()))?;
+        presets::apply(&file.preset, &mut file.route)
+            .map_err(|(place, cause)| self.error(Some(place), cause))?;
+        self.check(file)
     }
 
     pub(super) fn check(&self, file: File) -> Result<Config, ConfigError> {

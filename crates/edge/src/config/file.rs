@@ -57,6 +57,7 @@ pub(crate) struct File {
     pub(crate) http: Option<HttpSettings>,
     pub(crate) http3: Http3Settings,
     pub(crate) pool: BTreeMap<String, Spanned<PoolSettings>>,
+    pub(crate) preset: BTreeMap<String, Spanned<RouteSettings>>,
     pub(crate) route: Vec<Spanned<RouteSettings>>,
 }
 
@@ -112,6 +113,7 @@ impl Default for File {
             http: None,
             http3: Http3Settings::default(),
             pool: BTreeMap::new(),
+            preset: BTreeMap::new(),
             route: Vec::new(),
         }
     }

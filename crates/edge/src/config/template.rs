@@ -10,12 +10,16 @@ pub(crate) enum Variable {
     /// The path and the query.
     Target,
     Path,
+    /// The route's own part of the path.
+    Prefix,
     /// What follows the route's prefix in the path.
     Rest,
     /// With its question mark.
     Query,
     /// A request's header, in lower case.
     Header(String),
+    /// One of the query's, with its escapes.
+    Parameter(String),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -61,13 +65,19 @@ fn variable(name: &str) -> Result<Variable, String> {
         "port" => Variable::Port,
         "target" => Variable::Target,
         "path" => Variable::Path,
+        "prefix" => Variable::Prefix,
         "rest" => Variable::Rest,
         "query" => Variable::Query,
+        _ if let Some(parameter) = name.strip_prefix("query.")
+            && !parameter.is_empty() =>
+        {
+            Variable::Parameter(parameter.into())
+        }
         _ => match name.strip_prefix("header.").map(str::parse::<http::HeaderName>) {
             Some(Ok(header)) => Variable::Header(header.as_str().into()),
             _ => {
                 return Err(format!(
-                    "`${{{name}}}` is no variable: write client_ip, host, port, target, path, rest, query or header.NAME"
+                    "`${{{name}}}` is no variable: write client_ip, host, port, target, path, prefix, rest, query, query.NAME or header.NAME"
                 ));
             }
         },

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use http::uri::Authority;
 use http::{HeaderName, Method};
+use larkwire_runtime::safeguard::Safeguard;
 use larkwire_server::Allowance;
 
 use self::table::{Action, Entry, Fault, Table};
@@ -118,7 +119,8 @@ impl Routes {
         let choice = self.table.choose(host_name(authority), path, !method.is_safe())?;
         let chosen = self.all[choice.route].or_canary(field);
         let is_guarded = |id: &&usize| !self.all[**id].gates.iter().all(Gate::is_open);
-        let mut guards = choice.guards.iter().chain(&choice.owners).filter(is_guarded).peekable();
+        let owners = choice.owners.iter().filter(|_| Safeguard::OwnersGuards.holds());
+        let mut guards = choice.guards.iter().chain(owners).filter(is_guarded).peekable();
         if choice.lookalikes.is_empty() && guards.peek().is_none() {
             return Ok(chosen.clone());
         }

@@ -3,7 +3,6 @@
 //! A variable is filled in once, from text that has passed the checks of a header's value or of a URL. So a client's
 //! text can end no field, and is never read as a variable itself.
 
-use std::io::Write;
 use std::net::IpAddr;
 
 use bytes::Bytes;
@@ -12,7 +11,7 @@ use larkwire_h3::Field;
 
 use crate::config::{Editable, Piece, Template, Values, Variable, host_name};
 use crate::fields::Fields;
-use crate::head::Head;
+use crate::head::{Head, spell_address};
 
 /// What variables are filled in from.
 pub(super) struct Facts<'a> {
@@ -44,27 +43,38 @@ impl<'a> Facts<'a> {
         }
     }
 
-    fn write(&self, variable: &Variable, out: &mut Vec<u8>) {
-        let path = self.uri.path();
-        let authority = self.uri.authority();
+    /// `None` if the request lacks that header or parameter.
+    fn write(&self, variable: &Variable, out: &mut Vec<u8>) -> Option<()> {
+        let path = self.uri.path().as_bytes();
+        let query = self.uri.query();
         match variable {
-            Variable::ClientIp => self.client.iter().for_each(|ip| _ = write!(out, "{}", ip.to_canonical())),
+            Variable::ClientIp => out.extend_from_slice(&spell_address(self.client?.to_canonical())),
             Variable::Host => {
-                out.extend(authority.map_or("", host_name).bytes().map(|it| it.to_ascii_lowercase()))
+                out.extend(host_name(self.uri.authority()?).bytes().map(|it| it.to_ascii_lowercase()))
             }
-            Variable::Port => _ = write!(out, "{}", self.uri.port_u16().unwrap_or(443)),
-            Variable::Target => [Variable::Path, Variable::Query].iter().for_each(|it| self.write(it, out)),
-            Variable::Path => out.extend_from_slice(path.as_bytes()),
-            Variable::Rest => out.extend_from_slice(&path.as_bytes()[self.prefix_bytes..]),
-            Variable::Query => self.uri.query().iter().for_each(|query| _ = write!(out, "?{query}")),
+            Variable::Port => {
+                out.extend(itoa::Buffer::new().format(self.uri.port_u16().unwrap_or(443)).bytes())
+            }
+            Variable::Target => {
+                [Variable::Path, Variable::Query].iter().try_for_each(|it| self.write(it, out))?
+            }
+            Variable::Path => out.extend_from_slice(path),
+            Variable::Prefix => out.extend_from_slice(&path[..self.prefix_bytes]),
+            Variable::Rest => out.extend_from_slice(&path[self.prefix_bytes..]),
+            Variable::Query => out.extend(query.iter().flat_map(|query| b"?".iter().chain(query.as_bytes()))),
+            Variable::Parameter(name) => {
+                let value =
+                    query?.split('&').find_map(|pair| pair.strip_prefix(name.as_str())?.strip_prefix('='));
+                out.extend_from_slice(value?.as_bytes());
+            }
             Variable::Header(name) => {
-                let separator = if name == "cookie" { "; " } else { ", " };
-                for (at, value) in self.fields.values(name).enumerate() {
-                    out.extend_from_slice(if at == 0 { b"" } else { separator.as_bytes() });
-                    out.extend_from_slice(value.trim_ascii());
-                }
+                let separator = if name == "cookie" { b"; " } else { b", " };
+                let mut values = self.fields.values(name).map(<[u8]>::trim_ascii);
+                out.extend_from_slice(values.next()?);
+                out.extend(values.flat_map(|value| separator.iter().chain(value)));
             }
         }
+        Some(())
     }
 }
 
@@ -80,14 +90,15 @@ impl Line {
         values.0.iter().map(line).collect()
     }
 
-    /// Its value, if that depends on the request.
+    /// Its value, if that depends on the request. It is empty if the request lacks something that it names.
     pub(super) fn fill(&self, facts: &Facts<'_>) -> Option<Bytes> {
         let Value::Variable(pieces) = &self.value else { return None };
         let mut text = Vec::with_capacity(48);
         for piece in pieces {
             match piece {
                 Piece::Text(plain) => text.extend_from_slice(plain.as_bytes()),
-                Piece::Variable(variable) => facts.write(variable, &mut text),
+                Piece::Variable(variable) if facts.write(variable, &mut text).is_some() => {}
+                Piece::Variable(_) => return Some(Bytes::new()),
             }
         }
         let text = Bytes::from(text);

@@ -346,19 +346,21 @@ async fn the_cache_varies_by_what_the_backend_gets_and_forgets_what_other_steps_
 async fn a_client_can_supply_no_spelling_of_a_header_that_the_route_decides() {
     let rules = "path = '/a'\n[route.request_headers]\nremove = ['x-debug', 'x-token']\nadd = { x-list = 'edge' }\n\
         default = { x-lang = 'en', x-zone = 'a' }\n\
-        set = { X-Tenant = 'one', x-moved = 'of ${header.x-token}', x-none = '${header.x-absent}', \
-        x-from = '${client_ip} ${host}:${port} ${path} ${rest} ${target} $${host} $host' }";
+        set = { X-Tenant = 'one', x-moved = 'of ${header.x-token}', x-none = 'a ${header.x-absent}', x-no-more = 'a ${query.d}', \
+        x-from = '${client_ip} ${host}:${port} ${path} ${prefix}+${rest} ${query.c} ${target} $${host} $host' }";
     let (site, mut backend) = Site::with_mock(rules).await;
     let forged = ["x-tenant", "x_tenant", "x.debug", "x-debug", "x-none", "x-list", "x-lang"]
         .map(|name| (name, "mine"));
-    let answer = site
-        .send(with(request("GET", "https://API.test:8443/a/b?c", &forged, ()), &[("x-token", "${host}")]));
+    let answer = site.send(with(
+        request("GET", "https://API.test:8443/a/b?cc=1&c=%0A", &forged, ()),
+        &[("x-token", "${host}")],
+    ));
     let exchange = backend.next().await;
     let mut lines = exchange.lines();
     lines.retain(|line| {
         line.starts_with('x') && !line.starts_with("x-forwarded-") && !line.starts_with("x-request-id")
     });
-    let from = "x-from: 127.0.0.1 api.test:8443 /a/b /b /a/b?c ${host} $host";
+    let from = "x-from: 127.0.0.1 api.test:8443 /a/b /a+/b %0A /a/b?cc=1&c=%0A ${host} $host";
     assert_eq!(
         lines,
         [
@@ -460,6 +462,18 @@ async fn a_redirect_below_the_new_prefix_gets_the_public_one() {
     }
 }
 
+#[tokio::test]
+async fn a_route_has_what_its_presets_state_and_it_does_not() {
+    let rules = "presets = ['reads']\n[[route]]\npath = '/both'\npresets = ['reads', 'writes']\n\
+        [[route]]\npath = '/own'\npresets = ['reads']\nmethods = ['PATCH']\n\
+        [preset.reads]\nmethods = ['GET']\nresponse_headers.set.x-a = '1'\n[preset.writes]\nmethods = ['PUT']";
+    let (site, _backend) = Site::with_mock(rules).await;
+    for (path, allowed) in [("/", "GET, HEAD"), ("/both", "PUT"), ("/own", "PATCH")] {
+        let refused = site.ask(request("DELETE", path, &[], ())).await;
+        assert_eq!([values(&refused, "allow"), values(&refused, "x-a")], [[allowed], ["1"]]);
+    }
+}
+
 const BASE: &str = "[pool.api]\nbackends = ['http://127.0.0.1:1']\n[[route]]\nhedge = true\n";
 
 #[test]
@@ -472,6 +486,7 @@ fn a_bad_step_is_refused_with_its_line_and_cause() {
         ("rewrite_prefix = 'v2'", "not a plain path prefix"),
         ("rewrite_prefix = '/a/../b'", "not a plain path prefix"),
         ("rewrite_redirects = true", "needs a `rewrite_prefix`"),
+        ("presets = ['web']", "no `[preset.web]`"),
         ("exact_path = '/a'", "needs `respond`"),
         ("respond = { status = 101 }", "200 to 599"),
         ("respond = { status = 308 }", "location"),

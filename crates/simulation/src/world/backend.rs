@@ -27,7 +27,7 @@ use crate::story::WORLD;
 use crate::world::call::{Call, Visit, trickle};
 use crate::world::net::Node;
 use crate::world::net::streams::{Path, Stream, Watch};
-use crate::world::{Open, Scene, world};
+use crate::world::{Open, Scene, gateway, world};
 
 const GRACE: Duration = Duration::from_secs(5);
 
@@ -136,7 +136,11 @@ impl Backend {
         // A handler goes on when its connection has gone.
         let service = service_fn(move |request| {
             let handling = spawn_local(self.handle(edge, request, others));
-            async { handling.await? }
+            async {
+                let mut response = handling.await??;
+                gateway::grant_all(response.headers_mut());
+                io::Result::Ok(response)
+            }
         });
         // Left to find out the protocol, hyper takes a preface that comes in two parts for HTTP/1.1.
         let builder = auto::Builder::new(Local);
@@ -159,7 +163,8 @@ impl Backend {
         request: Request<Incoming>,
         others: Others,
     ) -> io::Result<Response<Body>> {
-        let (head, body) = request.into_parts();
+        let (mut head, body) = request.into_parts();
+        gateway::arrive(&mut head);
         let ailment =
             self.ailment.get().filter(|(_, until)| kernel::elapsed() < *until).map(|(ailment, _)| ailment);
         let ailment = if one_in(3) { None } else { ailment };

@@ -24,7 +24,7 @@ use crate::draw::{self, below, one_in, spell};
 use crate::world::edge::MOST_SKEW;
 use crate::world::phone::App;
 use crate::world::users::Login;
-use crate::world::{is_stormy, world};
+use crate::world::{gateway, is_stormy, world};
 use crate::{kernel, story};
 
 const CALL: &str = "x-call";
@@ -120,7 +120,9 @@ impl Call {
 
     /// The request, for the client.
     pub(crate) fn to_send(&self) -> Request<Body> {
-        self.request.clone().map(Body::from)
+        let mut request = self.request.clone().map(Body::from);
+        gateway::forge(request.headers_mut(), self.phone);
+        request
     }
 
     /// Sends it as it is, and reads the response.
@@ -136,6 +138,7 @@ impl Call {
             head.method == sent.method() && head.uri.path_and_query() == sent.uri().path_and_query();
         check!(call.subject, is_same, "call {} has arrived as {} {}", call.id, head.method, head.uri);
         call.compare(sent.headers(), &head.headers);
+        gateway::check_claim(&call, &head.headers);
         if head.headers.contains_key("early-data") {
             story::count(format_args!("a read runs as early data"));
             let is_read = head.method == Method::GET && !head.headers.contains_key("idempotency-key");
@@ -212,6 +215,7 @@ impl Call {
                     answer.id
                 );
                 self.compare(answer.response.headers(), response.headers());
+                gateway::check_grant(self, response.headers());
                 Ok((answer, response.into_body()))
             }
             (None | Some(Verdict::Replayed), None) => story::fail(

@@ -8,6 +8,7 @@ pub(crate) mod caching;
 pub(crate) mod call;
 pub(crate) mod crowd;
 pub(crate) mod edge;
+pub(crate) mod gateway;
 pub(crate) mod ledger;
 pub(crate) mod net;
 pub(crate) mod operator;
@@ -99,7 +100,7 @@ impl World {
         let files = [
             ("cert.pem", made.cert.pem()),
             ("key.pem", made.signing_key.serialize_pem()),
-            ("keys.json", issuer.key_set()),
+            (users::KEY_FILE, issuer.key_set()),
         ];
         for (name, text) in files {
             fs::write(name, text).expect("the folder can be written in");

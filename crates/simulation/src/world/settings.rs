@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use crate::draw::{below, one_in, pick, up_to};
 use crate::world::caching::Caching;
+use crate::world::gateway;
 use crate::world::net::Node;
+use crate::world::users::KEY_FILE;
 
 pub(crate) const SHARED_HOST: &str = "api.test";
 /// Each of its users has keys of their own.
@@ -27,6 +29,8 @@ pub(crate) struct Settings {
     pub(crate) backend_deduplicates: bool,
     pub(crate) settling: Settling,
     pub(crate) caching: Caching,
+    /// Whether routes have a [gateway]'s steps.
+    pub(crate) has_steps: bool,
     /// Its only faults are reloads and take-overs, which must fail nothing.
     pub(crate) is_gentle: bool,
 }
@@ -69,6 +73,7 @@ pub(crate) struct Rules {
     /// With none, the limit is measured.
     max_waiting: Option<usize>,
     has_client_silence: bool,
+    steps: Option<u8>,
 }
 
 impl Settings {
@@ -91,6 +96,7 @@ impl Settings {
                 Settling::Always,
             ]),
             caching: Caching::draw(),
+            has_steps: one_in(2),
             is_gentle: one_in(10),
         }
     }
@@ -127,7 +133,11 @@ impl Settings {
         let line_if = |is_on: bool, line: &str| if is_on { line.to_owned() } else { String::new() };
         let health_path = line_if(rules.has_health_path, "health_path = '/health'");
         let settle_path = line_if(rules.settles, &format!("settle_path = '{SETTLE_PATH}'"));
-        let user = |host| line_if(self.checks_user_at(host), "user = { jwks = '../keys.json' }");
+        let user = format!("user = {{ jwks = '../{KEY_FILE}'{} }}", gateway::claim_header(rules.steps));
+        let user = |host| line_if(self.checks_user_at(host), &user);
+        let [root_steps, tile_steps, payment_steps] =
+            ["", "/tiles", "/payments"].map(|path| gateway::route_lines(rules.steps, path));
+        let gateway = gateway::tables(rules.steps);
         let client_silence = line_if(rules.has_client_silence, "client_silence = '4s'");
         let max_waiting = max_waiting.map(|most| format!("max_waiting = {most}")).unwrap_or_default();
         let purge_list = self.caching.top_lines();
@@ -147,6 +157,7 @@ impl Settings {
                 host = '{host}'
                 path = '/payments'
                 {every_route}
+                {payment_steps}
                 require_key = true
                 refused_statuses = [401]
                 caller_headers = ['authorization']
@@ -185,17 +196,20 @@ impl Settings {
             backends = ['{canary}']
             [[route]]
             host = '{SHARED_HOST}'
+            {root_steps}
             hedge = {hedges}
             {every_route}
             [[route]]
             host = '{SHARED_HOST}'
             path = '/tiles'
+            {tile_steps}
             {caching}
             hedge = {hedges}
             {every_route}
             {}
             {}
-            {}",
+            {}
+            {gateway}",
             user(SHARED_HOST),
             payments(SHARED_HOST),
             payments(PER_USER_HOST),
@@ -245,6 +259,7 @@ impl Rules {
             running_wait_millis: pick(&[100, 5000]),
             canary: (below(settings.backends), pick(&[0, 0, 30])),
             requests_a_second: pick(&[2, 1000, 1000, 1000]),
+            steps: settings.has_steps.then(|| pick(&[1, 2])),
             has_client_silence: one_in(3),
             max_waiting: pick(&[Some(4), None, None]),
         }

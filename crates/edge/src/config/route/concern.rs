@@ -44,6 +44,14 @@ macro_rules! concern {
                 $($(self.$part.read(name, table)?;)*)?
                 Ok(())
             }
+
+            /// Takes the setting `name` from `other`, if it is one of its own.
+            pub(super) fn copy(&mut self, name: &str, other: &Self) {
+                $(if name == stringify!($field) {
+                    self.$field.clone_from(&other.$field);
+                })*
+                $($(self.$part.copy(name, &other.$part);)*)?
+            }
         }
     };
     (@default) => { Default::default() };

@@ -6,6 +6,7 @@ mod cors;
 mod header_edits;
 mod methods;
 mod payments;
+pub(super) mod presets;
 mod steps;
 mod user;
 
@@ -22,6 +23,7 @@ pub(crate) use self::cors::{CorsSettings, Origin};
 pub(crate) use self::header_edits::{Editable, HeaderEdits, Template, Values};
 pub(crate) use self::methods::Methods;
 use self::payments::PaymentSettings;
+use self::presets::Stated;
 use self::steps::StepSettings;
 pub(crate) use self::steps::{RespondSettings, Shared};
 pub(crate) use self::user::UserSettings;
@@ -35,6 +37,7 @@ concern! {
         pub(crate) path: Prefix = Prefix(String::new()),
         /// In place of `path`, for a route that answers by itself.
         pub(crate) exact_path: Option<ExactPath>,
+        presets: Vec<Spanned<String>>,
         pub(crate) pool: Option<Spanned<String>>,
         pub(crate) canary: Vec<CanarySettings>,
         pub(crate) split_by: Option<Header>,
@@ -60,6 +63,7 @@ concern! {
         caching: CacheSettings,
         payments: PaymentSettings,
         steps: StepSettings,
+        stated: Stated,
     }
 }
 

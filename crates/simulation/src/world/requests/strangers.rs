@@ -1,4 +1,4 @@
-//! Requests with no token, or with one that another issuer has signed. A route's `user` lets none of them pass.
+//! Requests with no token, with one that another issuer has signed, or for a path that is fenced off. None may pass.
 
 use std::time::Duration;
 
@@ -15,12 +15,14 @@ use crate::world::call::{Call, Ending, Visit};
 use crate::world::phone::App;
 use crate::world::settings::PER_USER_HOST;
 use crate::world::users::Issuer;
-use crate::world::world;
+use crate::world::{gateway, world};
 
 pub(super) async fn intrude(app: App) {
     let subject = world().new_subject("stranger");
     let _open = world().open(&subject);
-    let request = if world().settings.checks_users && one_in(2) {
+    let request = if world().settings.has_steps && one_in(2) {
+        Request::builder().method(pick(&[Method::GET, Method::POST])).uri(url(pick(&gateway::FENCED)))
+    } else if world().settings.checks_users && one_in(2) {
         Request::builder().method(pick(&[Method::GET, Method::PUT, Method::POST])).uri(url("/tiles/1.png"))
     } else {
         Request::post(format!("https://{PER_USER_HOST}/payments")).extension(Keyed)

@@ -1,0 +1,132 @@
+//! A gateway's steps on every route, for the seeds that draw them, and what they promise both ends.
+//!
+//! Each start or reload picks a version, which is both the prefix that paths are given and a header. So a payment's retry
+//! often meets other steps than its first attempt did.
+
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Method};
+
+use crate::story::{self, WORLD};
+use crate::world::call::Call;
+use crate::world::settings::{SETTLE_PATH, SHARED_HOST};
+use crate::world::world;
+
+const VERSION: &str = "gate-version";
+const USER: &str = "gate-user";
+const GRANT: &str = "access-control-allow-origin";
+/// What every app sends, and no backend may get.
+const FORGED: [(&str, &str); 4] =
+    [(VERSION, "9"), ("gate_version", "9"), (USER, "mallory"), ("gate.user", "mallory")];
+/// Ways to paths that no phone may reach.
+pub(crate) const FENCED: [&str; 6] =
+    ["/fenced/a", "/fenced.json", "/open/fenced/a", "/open/%66enced", "/open/shut/a", "/moved"];
+
+/// For each route that calls use.
+pub(crate) fn route_lines(version: Option<u8>, path: &str) -> String {
+    version.map_or_else(String::new, |version| {
+        format!("presets = ['gate']\nrewrite_prefix = '/v{version}{path}'")
+    })
+}
+
+/// For a route's `user`.
+pub(crate) fn claim_header(version: Option<u8>) -> String {
+    version.map_or_else(String::new, |_| format!(", header = '{USER}'"))
+}
+
+/// For the end of an edge's file.
+pub(crate) fn tables(version: Option<u8>) -> String {
+    let Some(version) = version else { return String::new() };
+    let route = |path| format!("[[route]]\nhost = '{SHARED_HOST}'\npool = 'main'\npath = '{path}'");
+    format!(
+        "{}
+        allow_from = ['192.0.2.0/24']
+        {}
+        rewrite_prefix = '/'
+        {}
+        respond = {{ status = 404 }}
+        {}
+        respond = {{ status = 308, headers = {{ location = '/' }} }}
+        [preset.gate]
+        methods = ['GET', 'POST', 'PUT', 'PATCH', 'DELETE']
+        cors = {{ origins = ['https://*.app.test'] }}
+        request_headers = {{ set = {{ {VERSION} = '{version}' }} }}",
+        route("/fenced"),
+        route("/open"),
+        route("/shut"),
+        route("/moved"),
+    )
+}
+
+/// Adds what an app sends besides its call's own headers.
+pub(crate) fn forge(headers: &mut HeaderMap, phone: usize) {
+    if world().settings.has_steps {
+        headers.extend(
+            FORGED.map(|(name, value)| (HeaderName::from_static(name), HeaderValue::from_static(value))),
+        );
+        headers.insert("origin", origin(phone).parse().expect("it is a value"));
+    }
+}
+
+/// Checks that a request has had its steps, once, and gives it its client's path again.
+pub(crate) fn arrive(head: &mut Parts) {
+    let is_probe =
+        matches!((&head.method, head.uri.path()), (&Method::OPTIONS, "/") | (&Method::GET, "/health"));
+    if !world().settings.has_steps || is_probe {
+        return;
+    }
+    let is_forged =
+        FORGED.iter().any(|(name, value)| head.headers.get_all(*name).iter().any(|it| it == value));
+    check!(WORLD, !is_forged, "a forged header has reached a backend: {head:?}");
+    let [version] = Vec::from_iter(head.headers.get_all(VERSION))[..] else {
+        story::fail(WORLD, format_args!("a request has not had its steps once: {head:?}"))
+    };
+    if head.uri.path() != SETTLE_PATH {
+        let prefix = format!("/v{}", version.to_str().expect("it is a digit"));
+        let target = head.uri.path_and_query().and_then(|target| target.as_str().strip_prefix(&prefix));
+        let Some(target) = target else {
+            story::fail(WORLD, format_args!("a path is not under {prefix}: {head:?}"))
+        };
+        head.uri = target.parse().expect("it is a path");
+    }
+}
+
+/// For a call that has reached a backend with these headers.
+pub(crate) fn check_claim(call: &Call, headers: &HeaderMap) {
+    let Some(host) = call.request.uri().host() else { return };
+    let settings = &world().settings;
+    let has_user = settings.checks_user_at(host)
+        && ["/payments", "/tiles"].iter().any(|it| call.request.uri().path().starts_with(it));
+    let expected = Vec::from_iter((settings.has_steps && has_user).then_some(&*call.login.user));
+    let claims = Vec::from_iter(headers.get_all(USER));
+    check!(
+        call.subject,
+        claims == expected,
+        "call {} has come as {claims:?}, and not as {expected:?}",
+        call.id
+    );
+}
+
+/// A backend's own idea of who may read its response.
+pub(crate) fn grant_all(headers: &mut HeaderMap) {
+    if world().settings.has_steps {
+        headers.insert(GRANT, HeaderValue::from_static("*"));
+    }
+}
+
+/// For a backend's answer that has reached an app, from whichever store.
+pub(crate) fn check_grant(call: &Call, headers: &HeaderMap) {
+    let grants = Vec::from_iter(headers.get_all(GRANT));
+    check!(
+        call.subject,
+        grants.iter().all(|it| **it == origin(call.phone)),
+        "call {} is granted {grants:?}",
+        call.id
+    );
+    if !grants.is_empty() {
+        story::count(format_args!("a response has had its steps"));
+    }
+}
+
+fn origin(phone: usize) -> String {
+    format!("https://p{phone}.app.test")
+}
