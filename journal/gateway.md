@@ -29,3 +29,17 @@ The cache's key then no longer said what the backend had been asked, and a reloa
 **Verifying tokens.** jsonwebtoken 9 cannot parse a header whose `alg` is `Ed25519`. Giving it a substitute header with its signature check off would have hidden the real check. It now checks only signatures, and the four registered claims are checked here. Half of those checks were ours already, to correct the library's leeway and its reading of `nbf`.
 
 **The plain port in a take-over.** Handing its socket over would have added one to the offer, which a 0.5.0 successor would not read. The successor binds beside the old edge with `SO_REUSEPORT` instead, and the old one empties its queue before it closes.
+
+## The ports
+
+The three configurations were chosen for being well known, and before any step was written. A behaviour is a route, or a directive that a client, a backend or an operator can observe. Buffer sizes and `sendfile` are not counted. The count is a model's, and differs from that of the first ports, whose lists were not kept.
+
+| | Ported | Not ported |
+| --- | --- | --- |
+| Supabase (`docker/volumes/api/envoy/lds.template.yaml`) | 18 routes; CORS; the forwarded host; port; prefix; time limits; WebSockets; a host for one service; a default header; the dashboard's password; removing it; API keys; the admin's key; a key in the query; a key's token in `apikey`, `x-api-key` and `authorization`; an access log | a key's token in the query; normalized paths; no escaped slash; no underscore |
+| Sentry (`nginx.conf`) | an access log; the body's limit; trusted balancers; `host`; the client's address; the scheme; a request ID; the read limit; names that are looked up again; kept connections; large heads; three plain routes; files with a header; a rewrite; a hidden header | no TLS; the send limit; a route by regular expression |
+| TileServer GL (`docs/deployment.rst`) | TLS with HTTP/2; two names; 404 for the root; 404 for the icon; forwarding headers; `x-real-ip`; hiding the backend's grant; a grant for one origin; a cache; a week's lifetime; its size | clients' certificates |
+
+That is 61 of 69, or 88%, which is just short of nine tenths. The ports are why these were added: variables, `default` and `set_on_success`, `exact_path`, `api_keys` with `owner_header`, `passwords`, `files` and presets. Without presets the gateway's file repeated the same four settings on 16 routes.
+
+Three of the misses are refusals that the edge makes more narrowly, and a switch for each would only add ways to break clients. Clients' certificates and routes without TLS are the real gaps.

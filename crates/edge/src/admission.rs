@@ -77,15 +77,16 @@ impl Gate {
         self.allow_from.is_some() || self.deny_from.is_some()
     }
 
-    fn check_secrets(&self, head: &Head) -> Result<(), Refusal> {
+    /// Gives the field that names an API key's owner, if backends are told that.
+    fn check_secrets(&self, head: &Head) -> Result<Option<Field>, Refusal> {
         let Secrets { api_keys, passwords } = &self.secrets;
-        if api_keys.as_ref().is_some_and(|keys| !keys.admit(head.as_fields(), &head.uri)) {
-            return Err(Refusal::BAD_API_KEY);
-        }
         if passwords.as_ref().is_some_and(|passwords| !passwords.admit(head.as_fields())) {
             return Err(Refusal::BAD_PASSWORD);
         }
-        Ok(())
+        match api_keys {
+            Some(keys) => keys.admit(head.as_fields(), &head.uri).cloned().ok_or(Refusal::BAD_API_KEY),
+            None => Ok(None),
+        }
     }
 
     fn takes(&self, address: IpAddr) -> bool {
@@ -109,7 +110,7 @@ pub(crate) fn awaited_key(gates: &[Gate], fields: &[Field]) -> Option<impl Futur
 }
 
 /// Counts a request against each rate limit, and refuses it unless all of `gates` let it pass. Gives the fields that
-/// tell a backend its verified user, and notes that user in `head`.
+/// tell a backend its verified caller, and notes the user in `head`.
 pub(crate) fn admit(
     gates: &[Gate],
     head: &mut Head,
@@ -133,9 +134,7 @@ pub(crate) fn admit(
         {
             limit.admit(head, None, arrival)?;
         }
-        if kind != Kind::Preflight {
-            gate.check_secrets(head)?;
-        }
+        let owner = if kind == Kind::Preflight { None } else { gate.check_secrets(head)? };
         let user = match &gate.users {
             Some(users) if kind != Kind::Preflight => Some(users.identify(head.as_fields())?),
             Some(_) | None => None,
@@ -147,10 +146,10 @@ pub(crate) fn admit(
         }
         // The route's own gate is the first, and has the last word.
         head.user = head.user.or(user.as_ref().map(|user| std::array::from_fn(|at| user.hash[at])));
-        if let Some(field) = user.and_then(|user| user.field)
-            && claims.iter().all(|claim| claim.name != field.name)
-        {
-            claims.push(field);
+        for field in user.and_then(|user| user.field).into_iter().chain(owner) {
+            if claims.iter().all(|claim| claim.name != field.name) {
+                claims.push(field);
+            }
         }
     }
     Ok(claims)

@@ -29,6 +29,7 @@ mod directory;
 mod edge;
 mod failed_probe;
 mod fields;
+mod folder;
 mod followed_file;
 mod head;
 mod headers;

@@ -45,6 +45,7 @@ refusals! {
     THROUGH_PROXY: Invalid, 501, "through_proxy", "This app's client has come through an HTTP proxy, which can repeat or cut a request. Have the balancer pass TLS through to the edge, for TCP too. This attempt was not processed.";
     STRAY_HANDLE: Invalid, 400, "stray_handle", "This payment has not passed through Larkwire's client, so it has no key. Send it with a URLSession that has `install`.";
     NO_ROUTE: Invalid, 404, "no_route", "No route matches this host and path.";
+    NO_FILE: Invalid, 404, "no_file", "This route has no such file.";
     SETTLE_PATH: Invalid, 404, "settle_path", "Only the edge itself may use this path.";
     CLOSED_PATH: Invalid, 403, "closed_path", "A backend may take this path for one that a route has closed.";
     BAD_ADDRESS: Invalid, 403, "bad_address", "This route takes no requests from this address. This attempt was not processed.";

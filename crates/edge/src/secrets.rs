@@ -2,7 +2,7 @@
 //! that a comparison takes tells nothing of them.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use base64::Engine;
@@ -14,37 +14,64 @@ use ring::digest::{SHA1_FOR_LEGACY_USE_ONLY, SHA256, digest};
 
 use crate::fields::Fields;
 use crate::followed_file;
-use crate::headers::credentials_of;
+use crate::headers::{credentials_of, may_be_read_as};
 
 const MOST_BYTES: usize = 64 << 20;
 
 pub(crate) struct ApiKeys {
     header: HeaderName,
     query: Option<String>,
-    hashes: BTreeSet<[u8; 32]>,
+    /// By the SHA-256 of each key.
+    owners: BTreeMap<[u8; 32], Option<Field>>,
 }
 
 /// By user: the SHA-256 of the SHA-1 of a password with its salt, and that salt.
 pub(crate) struct Passwords(BTreeMap<Vec<u8>, ([u8; 32], Vec<u8>)>);
 
 impl ApiKeys {
-    pub(crate) fn load(path: &Path, header: HeaderName, query: Option<String>) -> Result<Self, String> {
-        let hashes = read_lines(path, |key| match key.bytes().all(|byte| byte.is_ascii_graphic()) {
-            true => Ok(sha256(key.as_bytes())),
-            false => Err("write one key a line, in ASCII with no space"),
+    pub(crate) fn load(
+        path: &Path,
+        header: HeaderName,
+        query: Option<String>,
+        owner_header: Option<&str>,
+    ) -> Result<Self, String> {
+        let keys = read_lines(path, |line| {
+            let words =
+                Vec::from_iter(line.split_ascii_whitespace().take_while(|word| !word.starts_with('#')));
+            let owner = match (&words[..], owner_header) {
+                _ if !words.concat().bytes().all(|byte| byte.is_ascii_graphic()) => {
+                    return Err("write it in ASCII");
+                }
+                ([_], None) => None,
+                ([_, owner], Some(name)) => Some(Field::new(name.to_owned(), (*owner).to_owned())),
+                (_, None) => return Err("write one key, with no space. A second word needs `owner_header`"),
+                (_, Some(_)) => return Err("write a key, a space and one word for `owner_header`"),
+            };
+            Ok((sha256(words[0].as_bytes()), owner))
         })?;
-        Ok(Self { header, query, hashes: hashes.into_iter().collect() })
+        Ok(Self { header, query, owners: keys.into_iter().rev().collect() })
     }
 
-    /// A backend may go by any key that a request shows, so each must be a listed one.
-    pub(crate) fn admit(&self, fields: &[Field], uri: &Uri) -> bool {
-        let pairs = uri.query().unwrap_or_default().split('&').filter_map(|pair| pair.split_once('='));
+    pub(crate) fn header(&self) -> &HeaderName {
+        &self.header
+    }
+
+    /// The key that a request shows. A backend may go by any place that has one, so they must all agree.
+    pub(crate) fn shown<'a>(&self, fields: &'a [Field], uri: &'a Uri) -> Option<Cow<'a, [u8]>> {
+        let pairs = uri.query().unwrap_or_default().split(['&', ';']).filter_map(|pair| pair.split_once('='));
         let is_named =
             |name: &str| self.query.as_ref().is_some_and(|own| percent_decode_str(name).eq(own.bytes()));
         let in_query =
             pairs.filter(|(name, _)| is_named(name)).map(|(_, key)| Cow::from(percent_decode_str(key)));
-        let mut shown = fields.values(self.header.as_str()).map(Cow::from).chain(in_query).peekable();
-        shown.peek().is_some() && shown.all(|key| self.hashes.contains(&sha256(&key)))
+        let in_fields = fields.iter().filter(|field| may_be_read_as(&field.name, self.header.as_str()));
+        let mut shown = in_fields.map(|field| Cow::from(&field.value[..])).chain(in_query);
+        let first = shown.next()?;
+        shown.all(|other| other == first).then_some(first)
+    }
+
+    /// `None` unless the request shows a listed key. Gives the field that names its owner, if backends are told that.
+    pub(crate) fn admit(&self, fields: &[Field], uri: &Uri) -> Option<&Option<Field>> {
+        self.owners.get(&sha256(&self.shown(fields, uri)?))
     }
 }
 
@@ -81,7 +108,7 @@ impl Passwords {
     }
 }
 
-/// Skips blank lines and comments. An error never quotes its line.
+/// Skips blank lines and comments. An error never quotes its line. A file may have no entry, or the last could not be revoked.
 fn read_lines<T>(path: &Path, read: impl Fn(&str) -> Result<T, &'static str>) -> Result<Vec<T>, String> {
     let text = followed_file::read(path, MOST_BYTES).map_err(|error| error.to_string())?;
     let text = String::from_utf8(text).map_err(|_| "it is not UTF-8")?;
@@ -92,8 +119,7 @@ fn read_lines<T>(path: &Path, read: impl Fn(&str) -> Result<T, &'static str>) ->
         .filter(|(_, it)| !it.is_empty() && !it.starts_with('#'));
     let entries =
         entries.map(|(number, line)| read(line).map_err(|cause| format!("its line {number}: {cause}")));
-    let entries = entries.collect::<Result<Vec<_>, _>>()?;
-    if entries.is_empty() { Err("it has no entry".into()) } else { Ok(entries) }
+    entries.collect()
 }
 
 fn sha1(text: &[u8]) -> Vec<u8> {

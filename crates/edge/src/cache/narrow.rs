@@ -35,7 +35,7 @@ struct Slice {
 }
 
 /// For a stored response. Goes by the order of RFC 9110 section 13.2.2.
-pub(super) fn narrow(request: &Head, mut response: Outgoing) -> Outgoing {
+pub(crate) fn narrow(request: &Head, mut response: Outgoing) -> Outgoing {
     if response.head.status().is_success() && Selected(&response.head).is_known_to(request) {
         response.head.set_status(StatusCode::NOT_MODIFIED);
         response.head.edit().retain(|field| {

@@ -18,6 +18,7 @@ use super::{
     BackendsFile, Config, ConfigError, DirectoryFile, File, PoolConfig, PoolSettings, RouteConfig,
     RouteSettings, STATE_REFUSALS,
 };
+use crate::folder::Folder;
 use crate::paths::has_prefix;
 use crate::purgers::Purgers;
 
@@ -50,7 +51,7 @@ impl Source<'_> {
         let routes = self.routes(&file)?;
         for (name, pool) in &mut pools {
             pool.is_essential =
-                routes.iter().any(|route| route.pool == *name && route.settings.steps.respond.is_none());
+                routes.iter().any(|route| route.pool == *name && !route.settings.steps.answers());
         }
         self.check_memory(&file)?;
         if let Some(otlp) = &file.otlp {
@@ -256,7 +257,8 @@ impl Source<'_> {
         }
         let mut seen = BTreeMap::new();
         let check = |route: &Spanned<RouteSettings>| {
-            let settings = route.as_ref().clone();
+            let mut settings = route.as_ref().clone();
+            settings.complete();
             let place =
                 (settings.name().to_ascii_lowercase(), settings.exact_path.clone().map(|path| path.0));
             if let Some(first) = seen.insert(place, self.line(route.span().start)) {
@@ -284,11 +286,13 @@ impl Source<'_> {
                     .map_err(|cause| self.error(Some(route.span()), cause))?;
             }
             let jwks = settings.user.as_ref().map(|user| self.jwks(user)).transpose()?;
+            let files =
+                settings.steps.files.as_ref().map(|dir| self.read(dir, |it| Folder::load(it).map(Arc::new)));
             let secrets = self.secrets(&settings)?;
             let pool = self.pool_of(route, file)?;
             self.check_canaries(&settings, &pool, file)?;
             let line = (!self.name.is_empty()).then(|| self.line(route.span().start));
-            Ok(RouteConfig { pool, settings, jwks, secrets, line })
+            Ok(RouteConfig { pool, settings, jwks, secrets, files: files.transpose()?, line })
         };
         file.route.iter().map(check).collect()
     }
@@ -299,7 +303,7 @@ impl Source<'_> {
             (_, []) => Err(self.missing("[pool.NAME]")),
             (None, [only]) => Ok((*only).to_owned()),
             (Some(name), _) if file.pool.contains_key(name.as_ref()) => Ok(name.as_ref().clone()),
-            (None, [first, ..]) if route.as_ref().steps.respond.is_some() => {
+            (None, [first, ..]) if route.as_ref().steps.answers() => {
                 let outer = enclosing(route.as_ref(), file);
                 outer.map_or_else(|| Ok((*first).to_owned()), |outer| self.pool_of(outer, file))
             }
@@ -367,7 +371,7 @@ impl Source<'_> {
 /// them from.
 fn enclosing<'a>(inner: &RouteSettings, file: &'a File) -> Option<&'a Spanned<RouteSettings>> {
     let encloses = |outer: &RouteSettings| {
-        outer.steps.respond.is_none()
+        !outer.steps.answers()
             && outer.takes_host(inner.host.as_ref().map_or("", |host| host.as_str()))
             && has_prefix(inner.path.as_bytes(), &outer.path, b"/", <[u8]>::eq_ignore_ascii_case)
     };

@@ -45,11 +45,10 @@ impl Source<'_> {
 
     pub(super) fn secrets(&self, route: &RouteSettings) -> Result<Secrets, ConfigError> {
         let api_keys = route.steps.api_keys.as_ref().map(|keys| {
-            let header = keys
-                .header
-                .as_ref()
-                .map_or(http::HeaderName::from_static("x-api-key"), |name| name.0.clone());
-            self.read(&keys.file, |path| ApiKeys::load(path, header, keys.query.clone()).map(Arc::new))
+            let owner_header = keys.owner_header.as_ref().map(|name| name.as_str());
+            self.read(&keys.file, |path| {
+                ApiKeys::load(path, keys.header().0, keys.query.clone(), owner_header).map(Arc::new)
+            })
         });
         let passwords = route
             .steps

@@ -41,6 +41,7 @@ pub(crate) use self::route::{
 pub(crate) use self::template::{Piece, Variable};
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, Hosts, host_name};
+use crate::folder::Folder;
 use crate::key_set::KeySet;
 use crate::purgers::Purgers;
 use crate::secrets::{ApiKeys, Passwords};
@@ -148,6 +149,7 @@ pub(crate) struct RouteConfig {
     pub(crate) pool: String,
     pub(crate) jwks: Option<Jwks>,
     pub(crate) secrets: Secrets,
+    pub(crate) files: Option<Arc<Folder>>,
 }
 
 /// Where a route's `user` has its keys.
@@ -259,9 +261,9 @@ impl Config {
         self.settings.http.as_ref().map(|http| http.listen)
     }
 
-    /// The headers in which routes tell their backends the verified user.
+    /// The headers in which routes tell their backends the verified caller.
     pub(crate) fn claim_headers(&self) -> Vec<Editable> {
-        let names = self.routes.iter().filter_map(|route| route.settings.user.as_ref()?.header.clone());
+        let names = self.routes.iter().flat_map(|route| route.settings.claim_headers().cloned());
         BTreeSet::from_iter(names).into_iter().collect()
     }
 

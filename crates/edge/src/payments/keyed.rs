@@ -74,7 +74,13 @@ impl Proof {
         route: &Arc<Route>,
         peer: SocketAddr,
     ) -> Result<Box<Keyed>, Refusal> {
-        let headers = head.callers_headers();
+        let mut headers = head.callers_headers();
+        // An API key proves its caller wherever it was shown.
+        for keys in route.gates.iter().filter_map(|gate| gate.secrets.api_keys.as_ref()) {
+            let shown =
+                keys.shown(head.as_fields(), &head.uri).and_then(|key| HeaderValue::from_bytes(&key).ok());
+            headers.insert(keys.header(), shown.ok_or(Refusal::BAD_API_KEY)?);
+        }
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
         let key = match &route.users {

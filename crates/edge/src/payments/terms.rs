@@ -146,7 +146,7 @@ fn objections(ledger: &Ledger, routes: &[RouteSettings]) -> Vec<String> {
 /// Earlier releases freed a key after a 401 by default. To store those unasked would stop their phones from paying.
 fn check_stated(ledger: &Ledger, route: &RouteSettings) -> Result<(), String> {
     if route.payments.refused_statuses.is_none()
-        && route.steps.respond.is_none()
+        && !route.steps.answers()
         && ledger.is_migrated() == Some(true)
     {
         return Err(format!(

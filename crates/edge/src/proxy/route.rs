@@ -14,6 +14,7 @@ use larkwire_server::Peer;
 
 use super::{body, clients, forwarded};
 use crate::admission::{self, Gate, Kind};
+use crate::cache;
 use crate::config::Networks;
 use crate::credentials;
 use crate::fields::Fields;
@@ -144,6 +145,9 @@ pub(super) fn job(
     }
     if !is_query {
         admission::check_method(&route.gates, &head)?;
+        if let Some(file) = steps.and_then(|steps| steps.file(&head)) {
+            return Ok(Job::Answer(cache::narrow(&head, file?)));
+        }
         if let Some(answer) = steps.and_then(|steps| steps.respond(&head)) {
             return Ok(match proof {
                 // A redirect would let a payment that has run here run elsewhere too.

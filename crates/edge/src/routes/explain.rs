@@ -24,6 +24,9 @@ impl Config {
         let target = uri.query().map_or_else(|| uri.path().into(), |query| format!("{}?{query}", uri.path()));
         if let Some(answer) = &rules.steps.respond {
             _ = writeln!(text, "  the edge answers with {}", answer.status.0.as_u16());
+        } else if let Some(folder) = &route.files {
+            let found = folder.find(&uri.path()[rules.path.len()..]);
+            _ = writeln!(text, "  the edge answers with {}", if found.is_some() { "a file" } else { "404" });
         } else {
             let target = paths::rewrite(target.as_bytes(), rules.path.len(), rules.backend_prefix());
             _ = writeln!(text, "  the pool `{}` gets {}", route.pool, String::from_utf8_lossy(&target));

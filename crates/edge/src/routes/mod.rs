@@ -83,7 +83,7 @@ impl Routes {
                 request_headers: rules.steps.request_headers.clone(),
                 methods: rules.steps.methods.clone(),
             };
-            let steps = Steps::new(rules, &claim_headers).map(Arc::new);
+            let steps = Steps::new(route, &claim_headers).map(Arc::new);
             let with_pool = |name: &str, canaries| {
                 Arc::new(Route {
                     rules: rules.clone(),
@@ -128,6 +128,9 @@ impl Routes {
         for &id in &choice.lookalikes {
             route.rules.restrict(&self.all[id].rules);
         }
+        for keys in choice.owners.iter().filter_map(|&id| self.all[id].rules.steps.api_keys.as_ref()) {
+            route.rules.payments.credential_headers.get_or_insert_default().push(keys.header());
+        }
         let mut others = choice.lookalikes.iter().chain(&choice.owners).map(|&id| &self.all[id]);
         if route.users.is_none()
             && let Some(other) = others.find(|other| other.users.is_some())
@@ -153,9 +156,9 @@ fn table_of(config: &Config) -> Table {
         let rules = &route.settings;
         let action = match (&rules.steps.respond, &rules.steps.rewrite_prefix) {
             (Some(answer), _) if answer.is_error() => Action::Close,
-            (Some(_), _) => Action::Answer,
-            (None, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
-            (None, None) => Action::Forward,
+            _ if rules.steps.answers() => Action::Answer,
+            (_, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
+            (_, None) => Action::Forward,
         };
         let canaries = rules.canary.iter().map(|canary| canary.pool.as_ref());
         Entry {

@@ -4,6 +4,7 @@
 //! retries, hedges and cache fetches are all made from. A response's steps run last, so no store holds their work.
 
 mod cors;
+mod files;
 mod redirects;
 mod request;
 mod respond;
@@ -19,12 +20,13 @@ use larkwire_runtime::safeguard::Safeguard;
 use larkwire_server::{RequestHead, ResponseHead};
 
 use self::cors::Cors;
+use self::files::Files;
 use self::redirects::Redirects;
 use self::request::RequestEdits;
 use self::respond::Respond;
 use self::response::ResponseEdits;
 use self::values::Facts;
-use crate::config::{Editable, RouteSettings};
+use crate::config::{Editable, RouteConfig};
 use crate::fields::Fields;
 use crate::head::Head;
 use crate::headers::may_be_read_as;
@@ -36,10 +38,11 @@ use crate::refusal::Refusal;
 pub(crate) struct Steps {
     prefix_bytes: usize,
     new_prefix: Option<String>,
-    /// The headers in which any route tells its backends the user. They may share a backend with this one.
+    /// The headers in which any route tells its backends the caller. They may share a backend with this one.
     claim_headers: Vec<Editable>,
     cors: Option<Cors>,
     respond: Option<Respond>,
+    files: Option<Files>,
     request: Option<RequestEdits>,
     response: Option<ResponseEdits>,
     redirects: Option<Redirects>,
@@ -66,7 +69,8 @@ pub(crate) enum Maker {
 
 impl Steps {
     /// `None` if there is nothing to do.
-    pub(crate) fn new(rules: &RouteSettings, claim_headers: &[Editable]) -> Option<Self> {
+    pub(crate) fn new(route: &RouteConfig, claim_headers: &[Editable]) -> Option<Self> {
+        let rules = &route.settings;
         let settings = &rules.steps;
         let steps = Self {
             prefix_bytes: rules.exact_path.as_deref().unwrap_or(&rules.path).len(),
@@ -74,13 +78,14 @@ impl Steps {
             claim_headers: claim_headers.into(),
             cors: settings.cors.as_ref().map(|cors| Cors::new(cors, settings.methods.as_ref())),
             respond: settings.respond.as_deref().map(Respond::new),
+            files: route.files.clone().map(Files::new),
             request: settings.request_headers.as_deref().map(RequestEdits::new),
             response: settings.response_headers.as_deref().map(ResponseEdits::new),
             redirects: Redirects::new(rules),
         };
         let changes_requests =
             steps.new_prefix.is_some() || steps.request.is_some() || !claim_headers.is_empty();
-        let changes_responses = steps.cors.is_some() || steps.respond.is_some() || steps.response.is_some();
+        let changes_responses = steps.cors.is_some() || settings.answers() || steps.response.is_some();
         (changes_requests || changes_responses).then_some(steps)
     }
 
@@ -92,6 +97,11 @@ impl Steps {
     /// The route's own answer, if it has one.
     pub(crate) fn respond(&self, head: &Head) -> Option<Outgoing> {
         self.respond.as_ref().map(|respond| respond.answer(&self.facts(head)))
+    }
+
+    /// The whole file that a read asks for, if the route has `files`.
+    pub(crate) fn file(&self, head: &Head) -> Option<Told> {
+        self.files.as_ref().map(|files| files.answer(&head.uri.path()[self.prefix_bytes..]))
     }
 
     /// Makes `head` what a backend gets. `claims` are the verified ones. A payment's identity has been read by now.

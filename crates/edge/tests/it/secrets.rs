@@ -1,9 +1,10 @@
 //! `api_keys` and `passwords`.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use larkwire::payment::Verdict::{Replayed, Taken};
 use larkwire_edge::Config;
 
-use crate::support::{Mock, PREAMBLE, Site, folder, get, one_route, request, with};
+use crate::support::{Mock, PREAMBLE, Site, config, folder, get, one_route, request, with};
 
 async fn site(file: &str, rules: &str) -> (Site, Mock) {
     let (folder, mut backend) = (folder(), Mock::start());
@@ -15,7 +16,7 @@ async fn site(file: &str, rules: &str) -> (Site, Mock) {
 
 #[tokio::test]
 async fn every_api_key_that_a_request_shows_must_be_listed() {
-    let file = "\u{feff}# Partners\r\n\r\n  one+1  \r\ntwo";
+    let file = "\u{feff}# Partners\r\n\r\n  one+1  # Ann\r\ntwo";
     let (site, backend) = site(file, "api_keys = { file = 'list', query = 'key' }").await;
     for (target, keys, status) in [
         ("/in", &["one+1"][..], 200),
@@ -26,12 +27,41 @@ async fn every_api_key_that_a_request_shows_must_be_listed() {
         ("/in", &["# Partners"], 401),
         ("/in", &["two", "three"], 401),
         ("/in?%6bey=three", &["two"], 401),
+        ("/in?key=two&a;key=three", &[], 401),
         ("/round/in", &[], 401),
     ] {
         let headers = Vec::from_iter(keys.iter().map(|key| ("x-api-key", *key)));
         assert_eq!(site.ask(request("GET", target, &headers, ())).await.status, status, "{target} {keys:?}");
     }
     assert_eq!(backend.requests(), 3);
+}
+
+#[tokio::test]
+async fn a_payments_retry_is_proved_by_its_api_key_and_the_last_key_can_be_revoked() {
+    let rules = "api_keys = { file = 'list', header = 'x-p', query = 'p' }";
+    let (site, backend) = site("one\ntwo", rules).await;
+    for (target, shown) in [("/in", "x-p"), ("/round/in", "x-p"), ("/in?p=one", "x-a")] {
+        let key = format!("a-key-of-16-bytes-{target}");
+        let pay =
+            |value| site.ask(request("POST", target, &[("idempotency-key", &key), (shown, value)], "1"));
+        assert_eq!(pay("one").await.gist(), (200, None), "{target}");
+        assert_eq!(pay("one").await.gist(), (200, Some(Replayed)), "{target}");
+        assert_eq!(pay("two").await.gist(), (403, Some(Taken)), "{target}");
+    }
+    std::fs::write(site.folder.path().join("list"), "# Nobody\n").unwrap();
+    site.edge.reload(&config(site.folder.path(), &one_route(&[&backend.url], rules))).unwrap();
+    assert_eq!(site.ask(get("/in?p=one")).await.status, 401);
+}
+
+#[tokio::test]
+async fn a_backend_is_told_a_keys_owner_and_never_the_clients_word_for_it() {
+    let (folder, mut backend) = (folder(), Mock::start());
+    std::fs::write(folder.path().join("list"), "one ann").unwrap();
+    let rules = "api_keys = { file = 'list', owner_header = 'x-owner' }";
+    let site = Site::start_in(folder, &one_route(&[&backend.url], rules)).await;
+    assert_eq!(site.ask(with(get("/"), &[("x-api-key", "one"), ("x_api_key", "two")])).await.status, 401);
+    let _answer = site.send(with(get("/"), &[("x-api-key", "one"), ("x-owner", "bob")]));
+    assert_eq!(crate::steps::sent(&backend.next().await, "x-owner"), ["ann"]);
 }
 
 #[tokio::test]
@@ -67,7 +97,7 @@ fn a_bad_file_is_refused_without_its_secrets() {
     let folder = folder();
     for (setting, file, cause) in [
         ("api_keys = { file = 'list' }", "a\nsecret b", "its line 2"),
-        ("api_keys = { file = 'list' }", "# none", "no entry"),
+        ("api_keys = { file = 'list', owner_header = 'x-owner' }", "secret", "one word"),
         ("passwords = 'list'", "ann:$2y$05$secret", "htpasswd -s"),
         ("passwords = 'list'", "ann:{SHA}c2VjcmV0", "its line 1"),
         ("user = { jwks = 'ftp://a.test/keys' }", "", "write a URL"),

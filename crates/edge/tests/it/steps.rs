@@ -474,6 +474,39 @@ async fn a_route_has_what_its_presets_state_and_it_does_not() {
     }
 }
 
+#[tokio::test]
+async fn a_folders_files_are_served_and_nothing_else_is() {
+    let folder = folder();
+    for (name, text) in
+        [("index.html", "home"), ("a b/app.JS", "0123456789"), (".env", "secret"), (".well-known/a", "")]
+    {
+        let path = folder.path().join("public").join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, text).unwrap();
+    }
+    let site =
+        Site::start_in(folder, &one_route(&["http://127.0.0.1:1"], "path = '/s'\nfiles = 'public'")).await;
+    for (path, status) in [
+        ("", 200),
+        ("/", 200),
+        ("/.well-known/a", 200),
+        ("/.env", 404),
+        ("/a%20b", 404),
+        ("/%2e%2e/key.pem", 400),
+    ] {
+        assert_eq!(site.ask(get(&format!("/s{path}"))).await.status, status, "{path}");
+    }
+    let script = |method, headers| site.ask(request(method, "/s/a%20b/app.JS?v=1", headers, ()));
+    let whole = script("GET", &[]).await;
+    assert_eq!((&*whole.body, values(&whole, "content-type")), ("0123456789", vec!["text/javascript"]));
+    let has_it = [("if-none-match", values(&whole, "etag")[0])];
+    assert_eq!(script("GET", &has_it).await.status, 304);
+    assert_eq!(script("GET", &[("range", "bytes=2-4")]).await.body, "234");
+    assert_eq!(values(&script("HEAD", &[]).await, "content-length"), ["10"]);
+    assert_eq!(script("PUT", &[]).await.status, 405);
+    assert_eq!(site.client().send(get("/s")).await.unwrap().into_body().bytes(9).await.unwrap(), "home");
+}
+
 const BASE: &str = "[pool.api]\nbackends = ['http://127.0.0.1:1']\n[[route]]\nhedge = true\n";
 
 #[test]
@@ -487,6 +520,7 @@ fn a_bad_step_is_refused_with_its_line_and_cause() {
         ("rewrite_prefix = '/a/../b'", "not a plain path prefix"),
         ("rewrite_redirects = true", "needs a `rewrite_prefix`"),
         ("presets = ['web']", "no `[preset.web]`"),
+        ("files = 'missing'", "cannot read"),
         ("exact_path = '/a'", "needs `respond`"),
         ("respond = { status = 101 }", "200 to 599"),
         ("respond = { status = 308 }", "location"),

@@ -27,6 +27,7 @@ use crate::story::WORLD;
 use crate::world::call::{Call, Visit, trickle};
 use crate::world::net::Node;
 use crate::world::net::streams::{Path, Stream, Watch};
+use crate::world::settings::SETTLE_PATH;
 use crate::world::{Open, Scene, gateway, world};
 
 const GRACE: Duration = Duration::from_secs(5);
@@ -164,7 +165,7 @@ impl Backend {
         others: Others,
     ) -> io::Result<Response<Body>> {
         let (mut head, body) = request.into_parts();
-        gateway::arrive(&mut head);
+        gateway::arrive(&mut head, SETTLE_PATH);
         let ailment =
             self.ailment.get().filter(|(_, until)| kernel::elapsed() < *until).map(|(ailment, _)| ailment);
         let ailment = if one_in(3) { None } else { ailment };

@@ -138,7 +138,7 @@ impl Call {
             head.method == sent.method() && head.uri.path_and_query() == sent.uri().path_and_query();
         check!(call.subject, is_same, "call {} has arrived as {} {}", call.id, head.method, head.uri);
         call.compare(sent.headers(), &head.headers);
-        gateway::check_claim(&call, &head.headers);
+        gateway::check_claim(&call.subject, sent.uri(), &call.login.user, &head.headers);
         if head.headers.contains_key("early-data") {
             story::count(format_args!("a read runs as early data"));
             let is_read = head.method == Method::GET && !head.headers.contains_key("idempotency-key");
@@ -215,7 +215,7 @@ impl Call {
                     answer.id
                 );
                 self.compare(answer.response.headers(), response.headers());
-                gateway::check_grant(self, response.headers());
+                gateway::check_grant(subject, self.phone, response.headers());
                 Ok((answer, response.into_body()))
             }
             (None | Some(Verdict::Replayed), None) => story::fail(

@@ -4,11 +4,9 @@
 //! often meets other steps than its first attempt did.
 
 use http::request::Parts;
-use http::{HeaderMap, HeaderName, HeaderValue, Method};
+use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 
 use crate::story::{self, WORLD};
-use crate::world::call::Call;
-use crate::world::settings::{SETTLE_PATH, SHARED_HOST};
 use crate::world::world;
 
 const VERSION: &str = "gate-version";
@@ -34,9 +32,9 @@ pub(crate) fn claim_header(version: Option<u8>) -> String {
 }
 
 /// For the end of an edge's file.
-pub(crate) fn tables(version: Option<u8>) -> String {
+pub(crate) fn tables(version: Option<u8>, host: &str) -> String {
     let Some(version) = version else { return String::new() };
-    let route = |path| format!("[[route]]\nhost = '{SHARED_HOST}'\npool = 'main'\npath = '{path}'");
+    let route = |path| format!("[[route]]\nhost = '{host}'\npool = 'main'\npath = '{path}'");
     format!(
         "{}
         allow_from = ['192.0.2.0/24']
@@ -68,7 +66,7 @@ pub(crate) fn forge(headers: &mut HeaderMap, phone: usize) {
 }
 
 /// Checks that a request has had its steps, once, and gives it its client's path again.
-pub(crate) fn arrive(head: &mut Parts) {
+pub(crate) fn arrive(head: &mut Parts, settle_path: &str) {
     let is_probe =
         matches!((&head.method, head.uri.path()), (&Method::OPTIONS, "/") | (&Method::GET, "/health"));
     if !world().settings.has_steps || is_probe {
@@ -80,7 +78,7 @@ pub(crate) fn arrive(head: &mut Parts) {
     let [version] = Vec::from_iter(head.headers.get_all(VERSION))[..] else {
         story::fail(WORLD, format_args!("a request has not had its steps once: {head:?}"))
     };
-    if head.uri.path() != SETTLE_PATH {
+    if head.uri.path() != settle_path {
         let prefix = format!("/v{}", version.to_str().expect("it is a digit"));
         let target = head.uri.path_and_query().and_then(|target| target.as_str().strip_prefix(&prefix));
         let Some(target) = target else {
@@ -90,20 +88,14 @@ pub(crate) fn arrive(head: &mut Parts) {
     }
 }
 
-/// For a call that has reached a backend with these headers.
-pub(crate) fn check_claim(call: &Call, headers: &HeaderMap) {
-    let Some(host) = call.request.uri().host() else { return };
+/// For a call that `user` has sent to `uri`, and that has reached a backend with these headers.
+pub(crate) fn check_claim(subject: &str, uri: &Uri, user: &str, headers: &HeaderMap) {
     let settings = &world().settings;
-    let has_user = settings.checks_user_at(host)
-        && ["/payments", "/tiles"].iter().any(|it| call.request.uri().path().starts_with(it));
-    let expected = Vec::from_iter((settings.has_steps && has_user).then_some(&*call.login.user));
+    let has_user = uri.host().is_some_and(|host| settings.checks_user_at(host))
+        && ["/payments", "/tiles"].iter().any(|prefix| uri.path().starts_with(prefix));
+    let expected = Vec::from_iter((settings.has_steps && has_user).then_some(user));
     let claims = Vec::from_iter(headers.get_all(USER));
-    check!(
-        call.subject,
-        claims == expected,
-        "call {} has come as {claims:?}, and not as {expected:?}",
-        call.id
-    );
+    check!(subject, claims == expected, "a call has come as {claims:?}, and not as {expected:?}");
 }
 
 /// A backend's own idea of who may read its response.
@@ -114,14 +106,9 @@ pub(crate) fn grant_all(headers: &mut HeaderMap) {
 }
 
 /// For a backend's answer that has reached an app, from whichever store.
-pub(crate) fn check_grant(call: &Call, headers: &HeaderMap) {
+pub(crate) fn check_grant(subject: &str, phone: usize, headers: &HeaderMap) {
     let grants = Vec::from_iter(headers.get_all(GRANT));
-    check!(
-        call.subject,
-        grants.iter().all(|it| **it == origin(call.phone)),
-        "call {} is granted {grants:?}",
-        call.id
-    );
+    check!(subject, grants.iter().all(|it| **it == origin(phone)), "phone-{phone} is granted {grants:?}");
     if !grants.is_empty() {
         story::count(format_args!("a response has had its steps"));
     }

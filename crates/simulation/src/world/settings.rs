@@ -137,7 +137,7 @@ impl Settings {
         let user = |host| line_if(self.checks_user_at(host), &user);
         let [root_steps, tile_steps, payment_steps] =
             ["", "/tiles", "/payments"].map(|path| gateway::route_lines(rules.steps, path));
-        let gateway = gateway::tables(rules.steps);
+        let gateway = gateway::tables(rules.steps, SHARED_HOST);
         let client_silence = line_if(rules.has_client_silence, "client_silence = '4s'");
         let max_waiting = max_waiting.map(|most| format!("max_waiting = {most}")).unwrap_or_default();
         let purge_list = self.caching.top_lines();

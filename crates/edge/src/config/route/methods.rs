@@ -11,6 +11,10 @@ use serde::Deserialize;
 pub(crate) struct Methods(Arc<[Method]>);
 
 impl Methods {
+    pub(super) fn reads() -> Self {
+        Self([Method::GET, Method::HEAD].into())
+    }
+
     pub(crate) fn has(&self, name: &[u8]) -> bool {
         self.0.iter().any(|method| method.as_str().as_bytes() == name)
     }

@@ -100,6 +100,22 @@ impl RouteSettings {
         self.steps.rewrite_prefix.as_ref().unwrap_or(&self.path)
     }
 
+    /// The headers in which it tells its backends the verified caller.
+    pub(crate) fn claim_headers(&self) -> impl Iterator<Item = &Editable> {
+        let owner = self.steps.api_keys.iter().flat_map(|keys| &keys.owner_header);
+        self.user.iter().flat_map(|user| &user.header).chain(owner)
+    }
+
+    /// Fills in what its settings imply.
+    pub(super) fn complete(&mut self) {
+        if let Some(keys) = &self.steps.api_keys {
+            self.payments.credential_headers.get_or_insert_default().push(keys.header());
+        }
+        if self.steps.files.is_some() {
+            self.steps.methods.get_or_insert_with(Methods::reads);
+        }
+    }
+
     /// Whether only some callers may use it.
     pub(crate) fn checks_callers(&self) -> bool {
         self.user.is_some() || self.steps.api_keys.is_some() || self.steps.passwords.is_some()
@@ -132,13 +148,11 @@ impl RouteSettings {
                 "it and `user` both need the `authorization` header, so keep one of them",
             ));
         }
-        let claim_header = self.user.as_ref().and_then(|user| user.header.as_ref());
-        let mut changed = self.steps.request_headers.iter().flat_map(|edits| edits.names());
-        if changed.any(|name| Some(name) == claim_header) {
-            return Err((
-                "request_headers",
-                "it names the `header` of `user`, which only a verified claim may fill",
-            ));
+        let edits = self.steps.request_headers.iter();
+        let mut given =
+            edits.flat_map(|edits| [&edits.set, &edits.add, &edits.default]).flat_map(Values::names);
+        if given.any(|name| self.claim_headers().any(|claim| claim == name)) {
+            return Err(("request_headers", "it gives a value to the header that names the verified caller"));
         }
         let mut replaced = self.steps.response_headers.iter().flat_map(|edits| {
             edits.names().filter(|name| {

@@ -4,13 +4,13 @@ use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use http::StatusCode;
+use http::{HeaderName, StatusCode};
 use serde::{Deserialize, Deserializer};
 use toml::Spanned;
 
 use super::concern::concern;
 use super::cors::CorsSettings;
-use super::header_edits::{HeaderEdits, Values};
+use super::header_edits::{Editable, HeaderEdits, Values};
 use super::methods::Methods;
 use crate::config::front::Networks;
 use crate::config::values::{Header, Prefix};
@@ -24,6 +24,7 @@ concern! {
         pub(crate) methods: Option<Methods>,
         pub(crate) cors: Option<Shared<CorsSettings>>,
         pub(crate) respond: Option<Shared<RespondSettings>>,
+        pub(crate) files: Option<Shared<Spanned<PathBuf>>>,
         pub(crate) rewrite_prefix: Option<Prefix>,
         /// Gives a backend's `location` the route's prefix again. It is off because a backend that knows its public
         /// prefix would then have it twice. Turn it on for one that does not. See `journal/gateway.md`.
@@ -54,6 +55,8 @@ pub(crate) struct ApiKeySettings {
     pub(crate) header: Option<Header>,
     /// A parameter that may hold the key instead.
     pub(crate) query: Option<String>,
+    /// Tells backends the word that follows the key in its file.
+    pub(crate) owner_header: Option<Editable>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -61,6 +64,11 @@ pub(crate) struct ApiKeySettings {
 pub(crate) struct FinalStatus(pub(crate) StatusCode);
 
 impl StepSettings {
+    /// Whether the route asks no backend.
+    pub(crate) fn answers(&self) -> bool {
+        self.respond.is_some() || self.files.is_some()
+    }
+
     /// Differs between routes that send a backend different requests for one URL. It is empty if they go unchanged.
     pub(crate) fn digest(&self) -> String {
         if self.rewrite_prefix.is_none() && self.request_headers.is_none() {
@@ -85,6 +93,17 @@ impl StepSettings {
                 ));
             }
         }
+        if self.files.is_some() {
+            if self.respond.is_some() || self.rewrite_prefix.is_some() || self.request_headers.is_some() {
+                return Err((
+                    "files",
+                    "take out `respond`, `rewrite_prefix` and `request_headers`, which it has no use for",
+                ));
+            }
+            if self.methods.iter().flat_map(Methods::names).any(|name| !matches!(name, "GET" | "HEAD")) {
+                return Err(("files", "files can only be read, so take out `methods`"));
+            }
+        }
         if self.rewrite_redirects && self.rewrite_prefix.is_none() {
             return Err(("rewrite_redirects", "it needs a `rewrite_prefix`"));
         }
@@ -104,6 +123,12 @@ impl StepSettings {
             ));
         }
         Ok(())
+    }
+}
+
+impl ApiKeySettings {
+    pub(crate) fn header(&self) -> Header {
+        self.header.clone().unwrap_or(Header(HeaderName::from_static("x-api-key")))
     }
 }
 
