@@ -98,7 +98,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has refused its new settings, and may not start again with them"
           description: >-
-            A reload or take-over failed, so it runs as before. The log says what is wrong. Mend that, and reload.
+            A reload or take-over failed, or its certificates' files cannot be used, so it runs as before. The log says what
+            is wrong. Mend that, and reload.
 
       - alert: LarkwireCertificateExpires
         expr: larkwire_certificate_expiry_timestamp_seconds - time() < 7 * 86400
@@ -107,7 +108,7 @@ groups:
         annotations:
           summary: A certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}
           description: >-
-            A certificate in one of its chains has under a week left. Renew it, and reload.
+            A certificate in one of its chains has under a week left. Renew it.
 
       - alert: LarkwirePurgeListUnread
         expr: larkwire_purge_list_failing == 1 or larkwire_purge_list_age_seconds > 30

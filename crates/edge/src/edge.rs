@@ -6,7 +6,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
@@ -38,7 +37,6 @@ pub struct Edge {
     admin_addr: SocketAddr,
     http_addr: Option<SocketAddr>,
     started_with: Config,
-    reloading: Mutex<()>,
     succession: AbortHandle,
     calls: tokio::sync::Mutex<mpsc::UnboundedReceiver<Call>>,
     _tasks: JoinSet<()>,
@@ -179,13 +177,13 @@ impl Edge {
         }
         let (caller, calls) = mpsc::unbounded_channel();
         let succession = tasks.spawn(Succession::new(running.clone(), arrival, admin, caller).run());
+        tasks.spawn(crate::renewal::follow(running.clone()));
         tasks.spawn(follow_ledger(running.clone()));
         Ok(Self {
             running,
             admin_addr,
             http_addr,
             started_with: config,
-            reloading: Mutex::default(),
             succession,
             calls: calls.into(),
             _tasks: tasks,
@@ -245,7 +243,7 @@ impl Edge {
     ///
     /// It changes nothing, and fails, if a route would come to disagree with the ledger, and so take no payment.
     pub fn reload(&self, config: &Config) -> Result<Vec<&'static str>, ConfigError> {
-        let _alone = self.reloading.lock();
+        let mut current = self.running.config.lock();
         let config =
             &config.clone().placed_since(&self.started_with).inspect_err(|_| self.note_failed_reload())?;
         let pending = self.started_with.needing_restart(config);
@@ -259,7 +257,7 @@ impl Edge {
                 "resets and connection IDs keep the secret of the old `key` until the edge is replaced: set `secret_file`"
             );
         }
-        *self.running.setup.lock() = Setup::new(&config.tls);
+        *self.running.setup.lock() = Setup::new(config);
         self.running.server.set_tls(config.tls.clone());
         self.running.server.log_unreadable_requests(config.settings.access_log);
         self.running.parts.install_routes(config);
@@ -267,6 +265,7 @@ impl Edge {
         self.running.parts.cache.follow_purges(config);
         self.running.parts.directory.follow(config);
         self.running.announce();
+        *current = Arc::new(config.clone());
         Ok(Vec::new())
     }
 

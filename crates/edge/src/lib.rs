@@ -52,6 +52,7 @@ mod purgers;
 mod rate_limit;
 mod record;
 mod refusal;
+mod renewal;
 mod routes;
 mod running;
 mod secrets;

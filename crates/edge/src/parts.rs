@@ -122,6 +122,7 @@ impl Parts {
         let mut builder = Server::builder(config.tls.clone())
             .workers(self.workers.len())
             .tcp(settings.tcp)
+            .load_balancer_config(*settings.load_balancer_config)
             .proxy_protocol(move |peer| balancers.contains(peer))
             .protocol(protocol)
             .ailments(self.backends.ailments.clone())

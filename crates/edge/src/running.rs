@@ -1,6 +1,6 @@
 //! What a serving edge shares with its background tasks, and how its work ends.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use larkwire_server::Server;
@@ -21,6 +21,8 @@ pub(crate) struct Running {
     pub(crate) parts: Parts,
     pub(crate) purgers: Mutex<Purgers>,
     pub(crate) setup: Mutex<Setup>,
+    /// The settings in force. Whoever changes them holds this lock throughout.
+    pub(crate) config: Mutex<Arc<Config>>,
     pub(crate) started: SystemTime,
     pub(crate) drain_timeout: Duration,
     /// Its program has begun to stop it.
@@ -41,7 +43,8 @@ impl Running {
             server,
             parts,
             purgers: config.purgers.into(),
-            setup: Setup::new(&config.tls).into(),
+            setup: Setup::new(config).into(),
+            config: Arc::new(config.clone()).into(),
             started: SystemTime::now(),
             drain_timeout: A_YEAR.min(*config.settings.drain_timeout),
             draining: CancellationToken::new(),

@@ -51,8 +51,8 @@ pub use config::{Config, SecondPath};
 pub use connection::{EarlyData, Event, FrameCounts, Memory, Quic, Stats};
 pub use ecn::EcnCodepoint;
 pub use endpoint::{
-    AcceptError, ConnectionHandle, DatagramEvent, DialError, Endpoint, EndpointOptions, Incoming, TlsError,
-    TokenCache,
+    AcceptError, ConnectionHandle, DatagramEvent, DialError, Endpoint, EndpointOptions, Incoming, OldKeys,
+    TlsError, TokenCache,
 };
 pub use error::{ApplicationClose, ConnectionClose, ConnectionError, TransportError, TransportErrorCode};
 pub use frame::StreamRange;

@@ -8,7 +8,7 @@ use std::{io, thread};
 use bytes::Bytes;
 use http::{Request, Response};
 use larkwire_h3::Config;
-use larkwire_h3::quic::{Endpoint, EndpointOptions, TicketStore};
+use larkwire_h3::quic::{Endpoint, EndpointOptions, OldKeys, TicketStore};
 use larkwire_runtime::net::{Network, Socket};
 use larkwire_runtime::tls::ServerTls;
 use larkwire_runtime::{Body, BoxError};
@@ -23,11 +23,11 @@ use super::admission::Resources;
 use super::admitted::Exchange;
 use super::ailments::Ailments;
 use super::batching::Batching;
-use super::cid::EdgeIds;
 use super::handover::Ports;
 use super::handover::inlet::{Inlet, OldServer};
 use super::handover::tenure::Tenure;
 use super::heads::Mapped;
+use super::keys::Keys;
 use super::memory::{self, MemoryBudget};
 use super::proxy_protocol::Balancers;
 use super::service::Tower;
@@ -56,6 +56,7 @@ pub struct Builder {
     connection_memory: usize,
     mapped: Mapped,
     edge_id: Option<u16>,
+    load_balancer_config: u8,
     network: Option<(Arc<dyn Network>, SocketAddr)>,
 }
 
@@ -82,6 +83,7 @@ impl Builder {
             connection_memory: memory::DEFAULT_CONNECTION_LIMIT,
             mapped: |_| true,
             edge_id: None,
+            load_balancer_config: 0,
             network: None,
         }
     }
@@ -154,6 +156,18 @@ impl Builder {
     /// name and the address.
     pub fn edge_id(self, id: u16) -> Self {
         Self { edge_id: Some(id), ..self }
+    }
+
+    /// The number, from 0 to 6, of the QUIC-LB configuration that has this server's key. The default is 0.
+    ///
+    /// Change it with the secret, so that a load balancer can hold both keys while old connections last.
+    ///
+    /// # Panics
+    ///
+    /// If it is over 6.
+    pub fn load_balancer_config(self, number: u8) -> Self {
+        assert!(number <= 6, "QUIC-LB's configurations are numbered from 0 to 6");
+        Self { load_balancer_config: number, ..self }
     }
 
     /// Serves HTTP/3 at `addr` of a simulated `network`, on which each worker opens a socket for that address.
@@ -229,15 +243,10 @@ impl Builder {
         steering: Steering,
         ports: Ports,
     ) -> io::Result<(Server, Vec<Parts>)> {
-        let secret = self.tls.secret();
         let name = self.edge_id.map_or_else(|| format!("{} {addr}", host_name()), |id| id.to_string());
-        let [high, low, ..] = secret.derive("edge id", name.as_bytes());
-        let edge = self.edge_id.unwrap_or(u16::from_be_bytes([high, low]));
-        let id_key = self.tls.load_balancer_key();
-        // A key shared by the fleet would let any edge be tricked into resetting another's connections (RFC
-        // 9000 section 21.11). This one is the edge's alone, and the same after a restart.
-        let reset_key = Some(secret.derive("stateless reset", name.as_bytes()));
-        let token_key = Some(secret.derive("address token", &[]));
+        let keys_of = |secret| Keys::new(secret, &name, self.edge_id, self.load_balancer_config);
+        let keys = keys_of(self.tls.secret());
+        let old_keys = self.tls.old_secret().map(keys_of);
 
         let budget = self.memory_budget.unwrap_or_else(super::machine::default_budget);
         let ticket_bytes = MAX_TICKET_BYTES.min(budget / TICKET_SHARE);
@@ -271,13 +280,17 @@ impl Builder {
             (0..self.workers.get()).map(|_| mpsc::channel(STRAY_PACKETS)).unzip();
         let siblings: Arc<[_]> = siblings.into();
         let part = |(index, strays)| {
-            let cid_generator = Some(Box::new(EdgeIds::new(&id_key, edge, steering, index)) as _);
             let epoch = Some((larkwire_runtime::driver::now(), std::time::SystemTime::now()));
             let options = EndpointOptions {
-                reset_key,
-                token_key,
+                reset_key: Some(keys.reset),
+                token_key: Some(keys.token),
+                old_keys: old_keys.as_ref().map(|old| OldKeys {
+                    reset_key: old.reset,
+                    token_key: old.token,
+                    cid_generator: old.ids(steering, index),
+                }),
                 epoch,
-                cid_generator,
+                cid_generator: Some(keys.ids(steering, index)),
                 tickets: Some(tickets.clone()),
                 ..EndpointOptions::default()
             };

@@ -1,7 +1,7 @@
 //! Connection IDs that name their edge to a load balancer and their worker to the kernel, and look random to
 //! everyone else.
 //!
-//! The format is QUIC-LB's (draft-ietf-quic-load-balancers) with configuration 0, a server ID of 2 bytes, a
+//! The format is QUIC-LB's (draft-ietf-quic-load-balancers) with a server ID of 2 bytes, a
 //! nonce of 5 and four-pass encryption. It has no field for the worker. Instead a worker counts through nonces
 //! until the encrypted ID happens to [steer](super::steering) to itself.
 
@@ -10,13 +10,15 @@ use ring::aead::quic::{AES_128, HeaderProtectionKey};
 
 use super::steering::Steering;
 
-/// Configuration 0, and 7 more bytes.
-const FIRST_OCTET: u8 = 0x07;
+/// The first octet has the configuration's number above these bits, and in them the count of the bytes that follow.
+const LENGTH_BITS: u32 = 5;
+const LENGTH: u8 = 7;
 const NONCE_BITS: u32 = 40;
 const HALF_BITS: u32 = 28;
 
 /// One worker's source of connection IDs.
 pub(super) struct EdgeIds {
+    first_octet: u8,
     cipher: Cipher,
     edge: u16,
     steering: Steering,
@@ -26,7 +28,11 @@ pub(super) struct EdgeIds {
 
 impl EdgeIds {
     pub(super) fn new(key: &[u8; 16], edge: u16, steering: Steering, worker: usize) -> Self {
-        Self { cipher: Cipher::new(key), edge, steering, worker, nonce: rand::random() }
+        Self { first_octet: LENGTH, cipher: Cipher::new(key), edge, steering, worker, nonce: rand::random() }
+    }
+
+    pub(super) fn in_config(self, number: u8) -> Self {
+        Self { first_octet: number << LENGTH_BITS | LENGTH, ..self }
     }
 }
 
@@ -35,15 +41,16 @@ impl ConnectionIdGenerator for EdgeIds {
         loop {
             self.nonce = self.nonce.wrapping_add(1) % (1 << NONCE_BITS);
             let mut id = self.cipher.encrypt(u64::from(self.edge) << NONCE_BITS | self.nonce).to_be_bytes();
-            id[0] = FIRST_OCTET;
+            id[0] = self.first_octet;
             if self.steering.worker_of_id(&id) == self.worker {
                 return id;
             }
         }
     }
 
+    /// The key decides, since the configuration's number before a rotation is not known.
     fn is_ours(&self, id: LocalId) -> bool {
-        id[0] == FIRST_OCTET
+        id[0] % (1 << LENGTH_BITS) == LENGTH
             && self.cipher.decrypt(u64::from_be_bytes(id)) >> NONCE_BITS == u64::from(self.edge)
     }
 }
@@ -110,6 +117,14 @@ mod tests {
             assert!(restarted.is_ours(id));
             assert!(!neighbour.is_ours(id));
         }
+    }
+
+    #[test]
+    fn an_id_shows_its_configuration_and_is_ours_under_any() {
+        let ids = || EdgeIds::new(&[1; 16], 17, Steering::new(2), 1);
+        let id = ids().in_config(6).generate();
+        assert_eq!(id[0], 0b1100_0111);
+        assert!(ids().is_ours(id));
     }
 
     #[test]

@@ -37,6 +37,7 @@ mod handshake_queue;
 mod heads;
 mod idlers;
 mod interim;
+mod keys;
 mod load;
 mod machine;
 mod memory;

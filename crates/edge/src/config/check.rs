@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytesize::ByteSize;
-use larkwire_runtime::tls::{ClientTls, ServerTls};
-use rustls::sign::CertifiedKey;
+use larkwire_runtime::tls::ClientTls;
 use toml::Spanned;
 
 use super::route::presets;
@@ -34,6 +33,23 @@ pub(super) struct Source<'a> {
     pub(super) ledger: Option<String>,
 }
 
+/// What is kept of a [`Source`].
+pub(super) struct KeptSource {
+    name: String,
+    pub(super) text: String,
+    folder: PathBuf,
+}
+
+impl KeptSource {
+    fn of(source: &Source<'_>) -> Self {
+        Self { name: source.name.into(), text: source.text.into(), folder: source.folder.into() }
+    }
+
+    pub(super) fn as_source(&self) -> Source<'_> {
+        Source { name: &self.name, text: &self.text, folder: &self.folder, ledger: None }
+    }
+}
+
 impl Source<'_> {
     pub(super) fn parse(&self) -> Result<Config, ConfigError> {
         let mut file: File =
@@ -45,6 +61,9 @@ impl Source<'_> {
 
     pub(super) fn check(&self, file: File) -> Result<Config, ConfigError> {
         let listen = file.listen.ok_or_else(|| self.missing("listen = \"0.0.0.0:443\""))?;
+        // It comes before any of the files is loaded, so that a change meanwhile is noticed later.
+        let fingerprint = self.fingerprint(&file);
+        let secrets = self.fleet_secrets(&file)?;
         let mut pools: BTreeMap<_, _> = (file.pool.iter())
             .map(|(name, pool)| Ok((name.clone(), self.pool(pool)?)))
             .collect::<Result<_, _>>()?;
@@ -82,7 +101,9 @@ impl Source<'_> {
         Ok(Config {
             listen,
             network: None,
-            tls: self.tls(&file)?,
+            source: Arc::new(KeptSource::of(self)),
+            fingerprint,
+            tls: self.tls(&file, &secrets)?,
             ledger: self.ledger(&file)?,
             names_ledger: self.ledger.is_some() || file.ledger.is_some(),
             directory: file
@@ -101,6 +122,7 @@ impl Source<'_> {
             purge_list: purge_list.transpose()?,
             pools,
             routes,
+            secrets,
             settings: file,
         })
     }
@@ -123,47 +145,6 @@ impl Source<'_> {
             return Err(self.error(Some(budget.span()), cause));
         }
         Ok(())
-    }
-
-    fn tls(&self, file: &File) -> Result<ServerTls, ConfigError> {
-        let cert = file.cert.as_ref().ok_or_else(|| self.missing("cert = \"cert.pem\""))?;
-        let key = file.key.as_ref().ok_or_else(|| self.missing("key = \"key.pem\""))?;
-        let roots = super::chain::system_roots();
-        let mut tls = self.certificate(cert, key, &roots, ServerTls::from_pem)?;
-        for more in &file.certificate {
-            tls = self
-                .certificate(&more.cert, &more.key, &roots, |chain, key| tls.with_certificate(chain, key))?;
-        }
-        if let Some(path) = &file.secret_file {
-            let secret = self.read(path, |path| fs::read(path))?;
-            if secret.len() < 32 {
-                return Err(self.error(Some(path.span()), "the secret needs at least 32 random bytes"));
-            }
-            tls = tls.with_secret(&secret);
-        }
-        Ok(if file.key_log { tls.with_key_log() } else { tls })
-    }
-
-    fn certificate(
-        &self,
-        cert: &Spanned<PathBuf>,
-        key: &Spanned<PathBuf>,
-        roots: &[x509_cert::Certificate],
-        load: impl FnOnce(&[u8], &[u8]) -> Result<ServerTls, larkwire_runtime::tls::Error>,
-    ) -> Result<ServerTls, ConfigError> {
-        let key_pem = self.read(key, |path| fs::read(path))?;
-        let unusable = |cause: &dyn std::fmt::Display| {
-            let (cert_path, key_path) = (cert.as_ref().display(), key.as_ref().display());
-            self.error(Some(cert.span()), format!("cannot use {cert_path} with {key_path}: {cause}"))
-        };
-        let tls =
-            load(&self.read(cert, |path| fs::read(path))?, &key_pem).map_err(|error| unusable(&error))?;
-        if super::chain::is_damaged(tls.newest_chain(), roots) {
-            return Err(unusable(
-                &"a certificate of the chain is damaged, as by a lost line or a changed letter. Copy the file again",
-            ));
-        }
-        Ok(tls)
     }
 
     fn ledger(&self, file: &File) -> Result<String, ConfigError> {
@@ -197,8 +178,9 @@ impl Source<'_> {
                 return Err(self.error(Some(ca.span()), NO_TLS));
             }
             Some(ca) => {
-                let pem = roots.insert(self.read(ca, |path| fs::read(path))?);
-                Some(self.read(ca, |_| ClientTls::from_pem(pem))?)
+                let (pem, tls) = self.roots(ca)?;
+                roots = Some(pem);
+                Some(tls)
             }
             None if has_tls => {
                 Some(ClientTls::platform().map_err(|error| self.error(Some(pool.span()), error))?)
@@ -215,20 +197,6 @@ impl Source<'_> {
         }
         let identity = self.identity(&settings)?;
         Ok(PoolConfig { settings, tls, roots, identity, file, is_essential: false, network: None })
-    }
-
-    /// The certificate that the edge shows to a pool's backends.
-    fn identity(&self, pool: &PoolSettings) -> Result<Option<Arc<CertifiedKey>>, ConfigError> {
-        match (&pool.cert, &pool.key) {
-            (None, None) => Ok(None),
-            (Some(cert), Some(key)) => {
-                let roots = super::chain::system_roots();
-                Ok(self.certificate(cert, key, &roots, ServerTls::from_pem)?.newest_key())
-            }
-            (Some(alone), None) | (None, Some(alone)) => {
-                Err(self.error(Some(alone.span()), "mutual TLS needs both `cert` and `key` in this pool"))
-            }
-        }
     }
 
     fn check_canaries(&self, route: &RouteSettings, own_pool: &str, file: &File) -> Result<(), ConfigError> {
@@ -342,7 +310,7 @@ impl Source<'_> {
         })
     }
 
-    fn missing(&self, example: &str) -> ConfigError {
+    pub(super) fn missing(&self, example: &str) -> ConfigError {
         self.error(None, format!("a setting is missing: add `{example}`"))
     }
 

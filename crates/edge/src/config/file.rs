@@ -14,7 +14,7 @@ use super::front::Networks;
 use super::otlp::OtlpSettings;
 use super::pools::PoolSettings;
 use super::route::RouteSettings;
-use super::values::{CacheBudget, LabelHeader, Locations, Span, TableBytes};
+use super::values::{CacheBudget, ConfigId, LabelHeader, Locations, Span, TableBytes};
 
 #[derive(Clone, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -24,6 +24,8 @@ pub(crate) struct File {
     pub(crate) key: Option<Spanned<PathBuf>>,
     pub(crate) certificate: Vec<CertificateFiles>,
     pub(crate) secret_file: Option<Spanned<PathBuf>>,
+    /// What it has sealed is still accepted, and it seals nothing more.
+    pub(crate) old_secret_file: Option<Spanned<PathBuf>>,
     pub(crate) ledger: Option<Locations>,
     pub(crate) key_retention: Span,
     pub(crate) directory: Option<Spanned<PathBuf>>,
@@ -35,6 +37,7 @@ pub(crate) struct File {
     pub(crate) purge_list: Option<Spanned<String>>,
     pub(crate) workers: Option<NonZeroU16>,
     pub(crate) edge_id: Option<u16>,
+    pub(crate) load_balancer_config: ConfigId,
     pub(crate) tcp: bool,
     pub(crate) proxy_protocol_from: Networks,
     pub(crate) forwarded_for_from: Networks,
@@ -85,6 +88,7 @@ impl Default for File {
             key: None,
             certificate: Vec::new(),
             secret_file: None,
+            old_secret_file: None,
             ledger: None,
             key_retention: Span::secs(24 * 3600),
             directory: None,
@@ -96,6 +100,7 @@ impl Default for File {
             purge_list: None,
             workers: None,
             edge_id: None,
+            load_balancer_config: ConfigId(0),
             tcp: true,
             proxy_protocol_from: Networks::default(),
             forwarded_for_from: Networks::default(),

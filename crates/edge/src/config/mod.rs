@@ -11,6 +11,7 @@ mod otlp;
 mod pools;
 mod route;
 mod template;
+mod tls;
 mod values;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +29,7 @@ use toml::Spanned;
 
 pub use self::backend_url::BackendUrl;
 pub(crate) use self::backend_url::{Address, Place, Scheme};
-use self::check::Source;
+use self::check::{KeptSource, Source};
 pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::File;
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
@@ -39,6 +40,8 @@ pub(crate) use self::route::{
     Shared, Template, UserSettings, Values,
 };
 pub(crate) use self::template::{Piece, Variable};
+pub(crate) use self::tls::Fingerprint;
+use self::tls::FleetSecrets;
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
 pub(crate) use self::values::{Header, Hosts, host_name};
 use crate::folder::Folder;
@@ -55,6 +58,10 @@ pub(crate) const STATE_REFUSALS: &str = "`refused_statuses`: write `refused_stat
 pub struct Config {
     pub(crate) listen: SocketAddr,
     pub(crate) tls: ServerTls,
+    /// That of the certificates' files, as they were loaded.
+    pub(crate) fingerprint: Fingerprint,
+    secrets: FleetSecrets,
+    source: Arc<KeptSource>,
     /// A PostgreSQL URL or the path of a SQLite file, for each shard.
     pub(crate) ledger: String,
     /// Whether that is more than the default.
@@ -190,6 +197,8 @@ impl Config {
         fn unplaced<T>(value: T) -> Spanned<T> {
             Spanned::new(0..0, value)
         }
+        // It stands for a file's text in the settings' hash. A ledger's URL may hold a password.
+        let text = format!("{:?}", Flags { ledger: None, ..flags.clone() });
         let defaults = File::default();
         let pool = PoolSettings {
             backends: (!flags.backends.is_empty()).then_some(flags.backends),
@@ -227,7 +236,7 @@ impl Config {
             route: routes.into_iter().map(unplaced).collect(),
             ..defaults
         };
-        Source { name: "", text: "", folder: Path::new(""), ledger: flags.ledger }.check(file)
+        Source { name: "", text: &text, folder: Path::new(""), ledger: flags.ledger }.check(file)
     }
 
     /// Puts the edge in `zone`, if there is one, whatever its file says.
@@ -272,9 +281,15 @@ impl Config {
         self.routes.iter().map(|route| &route.settings).filter(|route| route.exact_path.is_none())
     }
 
+    /// The SHA-256 of its file, in hexadecimal.
+    pub(crate) fn hash(&self) -> String {
+        let hash = ring::digest::digest(&ring::digest::SHA256, self.source.text.as_bytes());
+        hash.as_ref().iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
     /// Resets, address tokens and connection IDs keep their keys in a reload. All derive from the secret as this one does.
     pub(crate) fn has_same_secret(&self, new: &Self) -> bool {
-        self.tls.load_balancer_key() == new.tls.load_balancer_key()
+        self.tls.secret() == new.tls.secret()
     }
 
     /// The names of the settings that differ in `new` and that a reload cannot apply.
@@ -283,6 +298,8 @@ impl Config {
         let has_secret_file = a.secret_file.is_some() || b.secret_file.is_some();
         let changes = [
             ("secret_file", has_secret_file && !self.has_same_secret(new)),
+            ("old_secret_file", self.tls.old_secret() != new.tls.old_secret()),
+            ("load_balancer_config", a.load_balancer_config != b.load_balancer_config),
             ("listen", self.listen != new.listen),
             ("ledger", self.ledger != new.ledger || self.names_ledger != new.names_ledger),
             ("qlog_dir", self.qlog_dir != new.qlog_dir),

@@ -247,3 +247,10 @@ checked! {
         }
     }
 }
+
+checked! {
+    /// The number of a QUIC-LB configuration.
+    ConfigId(u8) from "i64", |id: i64| {
+        u8::try_from(id).ok().filter(|&id| id <= 6).ok_or_else(|| "QUIC-LB's configurations are numbered from 0 to 6".into())
+    }
+}

@@ -47,6 +47,7 @@ mod protocols;
 mod purge_list;
 mod redirects;
 mod relays;
+mod renewals;
 mod resets;
 mod retries;
 mod reuse;

@@ -19,7 +19,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
-use crate::support::{PREAMBLE, Site, config, folder, get, one_route, payment, request};
+use crate::support::{PREAMBLE, Site, config, eventually, folder, get, one_route, payment, request};
 
 const MUTUAL: &str =
     "pool.ca = 'cert.pem'\npool.server_name = 'localhost'\npool.cert = 'own.pem'\npool.key = 'own-key.pem'";
@@ -164,6 +164,22 @@ async fn a_backend_is_shown_the_pools_certificate_and_host_and_after_a_reload_th
         site.edge.reload(&config(site.folder.path(), &settings("other.test"))).unwrap();
         assert_eq!(site.ask(get("/")).await.body, "2 other.test");
     }
+}
+
+#[tokio::test]
+async fn a_pools_certificate_follows_its_files() {
+    let (folder, authority) = (folder(), Authority::new());
+    authority.issue(folder.path(), 1);
+    let backend = authority.backend(folder.path(), "h2", Manner::Usual).await;
+    let site = Site::start_in(folder, &one_route(&[&backend.url], MUTUAL)).await;
+    assert_eq!(site.ask(get("/")).await.body, "1 api.test");
+    authority.issue(site.folder.path(), 2);
+    eventually("the new certificate", async || {
+        let answer = site.ask(request("POST", "/", &[], "7")).await;
+        assert_eq!(answer.status, 200);
+        answer.body == "2 api.test"
+    })
+    .await;
 }
 
 #[tokio::test]

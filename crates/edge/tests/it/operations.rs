@@ -1,8 +1,10 @@
 use larkwire::directory::Edition;
 use larkwire::payment::Verdict::Replayed;
+use larkwire_edge::Config;
 
 use crate::support::{
-    Mock, PAID, Site, config, connect, eventually, folder, get, one_route, payment, write_certificate,
+    Mock, PAID, PREAMBLE, Site, config, connect, eventually, folder, get, one_route, payment,
+    write_certificate,
 };
 
 #[tokio::test]
@@ -10,9 +12,12 @@ async fn a_reload_swaps_routes_and_certificates_under_open_connections() {
     let (site, mut old) = Site::with_mock("").await;
     let under_way = (site.send(get("/")), old.next().await);
 
-    let (folder, mut new) = (site.folder.path(), Mock::start());
+    // The edge would follow its own files without a reload.
+    let (elsewhere, mut new) = (folder(), Mock::start());
+    let folder = elsewhere.path();
     new.always("new");
-    write_certificate(folder);
+    let preamble = PREAMBLE.replace("ledger.db", &site.folder.path().join("ledger.db").to_string_lossy());
+    let config = |folder, settings: &str| Config::parse(&format!("{preamble}{settings}"), folder).unwrap();
     assert!(connect(site.edge.local_addr(), folder).await.is_err());
     let reload = |top| site.edge.reload(&config(folder, &format!("{top}\n{}", one_route(&[&new.url], ""))));
     assert_eq!(reload("tcp = false").unwrap(), ["tcp"]);

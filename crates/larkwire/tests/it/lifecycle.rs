@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use http::Response;
+use larkwire::server::Builder;
 use larkwire::server::Peer;
+use larkwire::tls::ServerTls;
 use larkwire::{Connection, ErrorKind, Outcome, Server};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -113,7 +115,16 @@ async fn requests_fail_ten_seconds_into_a_silence() {
 /// Kills the site's server unseen and puts `successor` at its address. Returns how a request then fails on
 /// each of 200 old connections.
 async fn failures_after_replacing(edge: u16, successor: u16) -> Vec<ErrorKind> {
-    let Site { identity, wire, server } = Site::with(echo(), |builder| builder.edge_id(edge));
+    let named = |id| move |tls| Server::builder(tls).edge_id(id);
+    failures_between(named(edge), named(successor)).await
+}
+
+async fn failures_between(
+    edge: impl Fn(ServerTls) -> Builder,
+    successor: impl Fn(ServerTls) -> Builder,
+) -> Vec<ErrorKind> {
+    let (identity, wire) = (Identity::new(), Wire::default());
+    let server = wire.serve(edge(identity.server()), EDGE, echo());
     let mut options = larkwire::ConnectOptions::new(identity.client());
     options.network = std::sync::Arc::new(wire.clone());
     let phones =
@@ -124,7 +135,7 @@ async fn failures_after_replacing(edge: u16, successor: u16) -> Vec<ErrorKind> {
     drop(server);
     sleep(SECOND).await;
     wire.set_cut(false);
-    let _server = wire.serve(Server::builder(identity.server()).edge_id(successor), EDGE, echo());
+    let _server = wire.serve(successor(identity.server()), EDGE, echo());
     let failure = async |phone: &Connection| match timeout(3 * DELAY, phone.send(get("/"))).await {
         Ok(result) => result.unwrap_err().kind(),
         Err(_) => ErrorKind::Silent,
@@ -135,6 +146,20 @@ async fn failures_after_replacing(edge: u16, successor: u16) -> Vec<ErrorKind> {
 #[tokio::test(start_paused = true)]
 async fn a_restarted_edge_resets_all_its_old_connections_in_one_round_trip() {
     assert_eq!(failures_after_replacing(7, 7).await, [ErrorKind::ConnectionLost; 200]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_edge_that_restarts_with_a_new_secret_resets_its_old_connections_by_the_old_one() {
+    let before = |tls: ServerTls| Server::builder(tls.with_secret(b"old"));
+    let after = |tls: ServerTls| {
+        Server::builder(tls.with_secret(b"new").with_old_secret(b"old")).load_balancer_config(1)
+    };
+    let failures = failures_between(before, after).await;
+    // One ID in 65,536 also passes for one of the new key's, and gets a reset that means nothing.
+    assert!(
+        failures.iter().filter(|kind| **kind == ErrorKind::ConnectionLost).count() >= 195,
+        "{failures:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -122,6 +122,20 @@ async fn a_return_to_a_dead_edge_resumes_at_another_and_loses_no_request() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn early_data_outlasts_a_rotation_of_the_secret_only_with_the_old_one_at_hand() {
+    for (old, expected) in [(&b"fleet"[..], EarlyData::Accepted), (b"another", EarlyData::Rejected)] {
+        let fleet = Fleet::new();
+        let _before = fleet.serve(EDGE, fleet.identity.server());
+        let client = fleet.visitor().await;
+        let tls = fleet.identity.server().with_secret(b"new").with_old_secret(old);
+        let _rotated = fleet.serve_with(EDGE, Server::builder(tls));
+        assert_eq!(visit(&client).await, expected);
+        let _after = fleet.serve_with(EDGE, Server::builder(fleet.identity.server().with_secret(b"new")));
+        assert_eq!(visit(&client).await, EarlyData::Accepted);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn after_a_drain_the_edges_successor_takes_early_data() {
     let fleet = Fleet::new();
     let before = fleet.serve(EDGE, fleet.identity.server());

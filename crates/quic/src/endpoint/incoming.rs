@@ -188,7 +188,7 @@ impl Endpoint {
             return None;
         }
         let date = self.date(now);
-        let (token, cargo) = self.token_key.open(token).unzip();
+        let (token, cargo) = self.open_token(token).unzip();
         let proof =
             token.filter(|it| it.proves(date, path.remote, destination) && !self.used_tokens.is_used(it));
         let incoming = Incoming { path, destination, source, token: proof, cargo: cargo.unwrap_or_default() };

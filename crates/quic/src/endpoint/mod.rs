@@ -50,6 +50,7 @@ pub struct Endpoint {
     ids: Option<Box<dyn ConnectionIdGenerator>>,
     reset_key: hmac::Key,
     token_key: TokenKey,
+    old: Option<Box<Old>>,
     used_tokens: TokenLog,
     /// When it last sent a Retry, since 1970.
     last_retry: Option<Duration>,
@@ -59,6 +60,23 @@ pub struct Endpoint {
     rng: StdRng,
 }
 
+/// The keys that a server had before they were changed. Nothing new is made with them.
+pub struct OldKeys {
+    /// Resets the connections whose IDs `cid_generator` knows.
+    pub reset_key: [u8; 32],
+    /// Opens tokens.
+    pub token_key: [u8; 32],
+    /// It is only asked which IDs are its own.
+    pub cid_generator: Box<dyn ConnectionIdGenerator>,
+}
+
+/// [`OldKeys`], ready for use.
+struct Old {
+    reset_key: hmac::Key,
+    token_key: TokenKey,
+    ids: Box<dyn ConnectionIdGenerator>,
+}
+
 /// An endpoint's keys and sources of randomness. What is left out is drawn at random.
 #[derive(Default)]
 pub struct EndpointOptions {
@@ -66,6 +84,8 @@ pub struct EndpointOptions {
     pub reset_key: Option<[u8; 32]>,
     /// Seals the tokens of Retry packets and NEW_TOKEN frames.
     pub token_key: Option<[u8; 32]>,
+    /// Those of before a rotation.
+    pub old_keys: Option<OldKeys>,
     /// A moment on both clocks. Servers that share `token_key` need it, to agree on a token's age.
     pub epoch: Option<(Instant, SystemTime)>,
     /// Where a client keeps the tokens that spare its next connections a Retry.
@@ -101,6 +121,11 @@ pub enum DialError {
     InvalidRemoteAddress(SocketAddr),
 }
 
+/// RFC 9000 section 10.3.2.
+fn reset_token(key: &hmac::Key, id: &LocalId) -> ResetToken {
+    ResetToken(*hmac::sign(key, id).as_ref().first_chunk().expect("a digest has 32 bytes"))
+}
+
 impl Endpoint {
     /// Makes an endpoint. It accepts connections only if it has `tls`.
     pub fn new(options: EndpointOptions, tls: Option<Arc<rustls::ServerConfig>>) -> Result<Self, TlsError> {
@@ -115,6 +140,10 @@ impl Endpoint {
             ids: options.cid_generator,
             reset_key: hmac::Key::new(hmac::HMAC_SHA256, &options.reset_key.unwrap_or_else(|| rng.random())),
             token_key: TokenKey::new(&options.token_key.unwrap_or_else(|| rng.random())),
+            old: options.old_keys.map(|old| {
+                let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &old.reset_key);
+                Box::new(Old { reset_key, token_key: TokenKey::new(&old.token_key), ids: old.cid_generator })
+            }),
             used_tokens: TokenLog::default(),
             last_retry: None,
             token_cache: options.token_cache,
@@ -165,7 +194,7 @@ impl Endpoint {
                 .is_some_and(|id| self.routes.find_first(&id).is_some() || self.waiting.contains_key(&id))
         };
         let answers_our_retry = |token| {
-            let token = self.last_retry.and_then(|_| self.token_key.open(token));
+            let token = self.last_retry.and_then(|_| self.open_token(token));
             token.is_some_and(|(token, _)| token.retry.is_some() && Some(token.issued) <= self.last_retry)
         };
         match kind {
@@ -299,12 +328,17 @@ impl Endpoint {
     /// on its rate (RFC 9000 section 10.3.3). A restarted edge must reset thousands of connections at once.
     fn put_reset(&mut self, id: LocalId, trigger_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
         let len = (trigger_bytes - 1).min(PLAUSIBLE_RESET_BYTES + self.rng.random_range(0..16));
-        if len < MIN_RESET_BYTES || self.ids.as_ref().is_some_and(|ids| !ids.is_ours(id)) {
+        if len < MIN_RESET_BYTES {
             return None;
         }
+        let token = match &self.old {
+            _ if self.ids.as_ref().is_none_or(|ids| ids.is_ours(id)) => self.reset_token(&id),
+            Some(old) if old.ids.is_ours(id) => reset_token(&old.reset_key, &id),
+            _ => return None,
+        };
         out.push(self.rng.random::<u8>() & !LONG_FORM | FIXED_BIT);
         out.extend((1..len - size_of::<ResetToken>()).map(|_| self.rng.random::<u8>()));
-        out.extend(self.reset_token(&id).0);
+        out.extend(token.0);
         Some(())
     }
 
@@ -346,9 +380,12 @@ impl Endpoint {
         }
     }
 
-    /// RFC 9000 section 10.3.2.
     fn reset_token(&self, id: &LocalId) -> ResetToken {
-        ResetToken(*hmac::sign(&self.reset_key, id).as_ref().first_chunk().expect("a digest has 32 bytes"))
+        reset_token(&self.reset_key, id)
+    }
+
+    fn open_token(&self, sealed: &[u8]) -> Option<(Token, Bytes)> {
+        self.token_key.open(sealed).or_else(|| self.old.as_ref()?.token_key.open(sealed))
     }
 
     fn new_token(&mut self, now: Instant, client: SocketAddr) -> Token {

@@ -25,6 +25,7 @@ pub struct ServerTls {
     /// Absent if the configuration is the caller's own.
     certificates: Option<Certificates>,
     secret: Secret,
+    old_secret: Option<Secret>,
 }
 
 impl ServerTls {
@@ -37,7 +38,7 @@ impl ServerTls {
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(certificates.clone()));
         config.cert_compressors = vec![&Zlib];
-        Ok(Self { config, certificates: Some(certificates), secret })
+        Ok(Self { config, certificates: Some(certificates), secret, old_secret: None })
     }
 
     /// Adds a chain and its key, for clients that ask for one of its names (SNI). The first chain serves all others.
@@ -61,7 +62,7 @@ impl ServerTls {
     /// Its ALPN list, ticketer and limit on early data are replaced. `secret` is as in
     /// [`with_secret`](Self::with_secret).
     pub fn from_rustls(config: ServerConfig, secret: &[u8]) -> Self {
-        Self { config, certificates: None, secret: Secret::new(secret) }
+        Self { config, certificates: None, secret: Secret::new(secret), old_secret: None }
     }
 
     /// Draws the shared keys from `secret`, which should be 32 random bytes or more, so that they outlive a
@@ -69,6 +70,20 @@ impl ServerTls {
     #[must_use]
     pub fn with_secret(self, secret: &[u8]) -> Self {
         Self { secret: Secret::new(secret), ..self }
+    }
+
+    /// Also accepts the tickets and tokens that servers with `secret` have made, and resets the connections that this
+    /// server had under it. Nothing new is made with it.
+    #[must_use]
+    pub fn with_old_secret(self, secret: &[u8]) -> Self {
+        Self { old_secret: Some(Secret::new(secret)), ..self }
+    }
+
+    /// With no `current` one, it keeps that of its private key.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn with_secrets(self, current: Option<Secret>, old: Option<Secret>) -> Self {
+        Self { secret: current.unwrap_or(self.secret), old_secret: old, ..self }
     }
 
     /// Writes every connection's secrets to the file that `SSLKEYLOGFILE` names, if it is set.
@@ -82,7 +97,8 @@ impl ServerTls {
     pub fn config(&self, alpn: &[&[u8]]) -> Arc<ServerConfig> {
         let mut config = self.config.clone();
         config.alpn_protocols = alpn.iter().map(|name| name.to_vec()).collect();
-        config.ticketer = Arc::new(Tickets(self.secret.clone()));
+        config.ticketer =
+            Arc::new(Tickets { secret: self.secret.clone(), old_secret: self.old_secret.clone() });
         // A QUIC endpoint allows it for each handshake, with tickets that are good once.
         config.max_early_data_size = 0;
         Arc::new(config)
@@ -91,6 +107,11 @@ impl ServerTls {
     /// Every certificate that it may send, some more than once. A configuration of your own shows none.
     pub fn certificates(&self) -> impl Iterator<Item = &CertificateDer<'static>> {
         self.certificates.iter().flat_map(Certificates::chains).flat_map(|chain| &chain.cert)
+    }
+
+    /// The first certificate of each of those chains.
+    pub fn leaves(&self) -> impl Iterator<Item = &CertificateDer<'static>> {
+        self.certificates.iter().flat_map(Certificates::chains).filter_map(|chain| chain.cert.first())
     }
 
     /// The chain that was given last. A configuration of your own shows none.
@@ -106,13 +127,17 @@ impl ServerTls {
 
     /// The key with which a QUIC-LB load balancer reads the edge ID from a connection ID.
     pub fn load_balancer_key(&self) -> [u8; 16] {
-        let key = self.secret.derive("connection id", &[]);
-        std::array::from_fn(|at| key[at])
+        self.secret.load_balancer_key()
     }
 
     #[doc(hidden)]
     pub fn secret(&self) -> &Secret {
         &self.secret
+    }
+
+    #[doc(hidden)]
+    pub fn old_secret(&self) -> Option<&Secret> {
+        self.old_secret.as_ref()
     }
 }
 

@@ -16,13 +16,17 @@ const PERIODS_KEPT: u64 = 4;
 const HEADER_BYTES: usize = 24;
 
 #[derive(Debug)]
-pub(super) struct Tickets(pub(super) Secret);
+pub(super) struct Tickets {
+    pub(super) secret: Secret,
+    /// It only opens.
+    pub(super) old_secret: Option<Secret>,
+}
 
 impl Tickets {
     fn seal(&self, period: u64, state: &[u8]) -> Option<Vec<u8>> {
         let header = [&period.to_be_bytes()[..], &rand::random::<[u8; 16]>()].concat();
         let mut sealed = state.to_vec();
-        self.key(&header)?.seal_in_place_append_tag(nonce(), Aad::empty(), &mut sealed).ok()?;
+        key(&self.secret, &header)?.seal_in_place_append_tag(nonce(), Aad::empty(), &mut sealed).ok()?;
         Some([header, sealed].concat())
     }
 
@@ -33,13 +37,19 @@ impl Tickets {
         if !(period.saturating_sub(PERIODS_KEPT)..=period + 1).contains(&issued) {
             return None;
         }
-        let mut sealed = sealed.to_vec();
-        Some(self.key(header)?.open_in_place(nonce(), Aad::empty(), &mut sealed).ok()?.to_vec())
+        [&self.secret].into_iter().chain(&self.old_secret).find_map(|secret| {
+            Some(
+                key(secret, header)?
+                    .open_in_place(nonce(), Aad::empty(), &mut sealed.to_vec())
+                    .ok()?
+                    .to_vec(),
+            )
+        })
     }
+}
 
-    fn key(&self, header: &[u8]) -> Option<LessSafeKey> {
-        UnboundKey::new(&AES_256_GCM, &self.0.derive("ticket", header)).ok().map(LessSafeKey::new)
-    }
+fn key(secret: &Secret, header: &[u8]) -> Option<LessSafeKey> {
+    UnboundKey::new(&AES_256_GCM, &secret.derive("ticket", header)).ok().map(LessSafeKey::new)
 }
 
 impl ProducesTickets for Tickets {
@@ -73,7 +83,7 @@ mod tests {
     use super::*;
 
     fn edge(secret: &str) -> Tickets {
-        Tickets(Secret::new(secret.as_bytes()))
+        Tickets { secret: Secret::new(secret.as_bytes()), old_secret: None }
     }
 
     #[test]
@@ -83,6 +93,14 @@ mod tests {
         assert_eq!(opens, [99, 100, 101, 102, 103, 104]);
         assert_eq!(edge("fleet").open(100, &ticket).unwrap(), b"state");
         assert_eq!(edge("another fleet").open(100, &ticket), None);
+    }
+
+    #[test]
+    fn an_old_secret_opens_tickets_and_seals_none() {
+        let rotated = Tickets { old_secret: Some(Secret::new(b"old")), ..edge("new") };
+        assert_eq!(rotated.open(100, &edge("old").seal(100, b"state").unwrap()).unwrap(), b"state");
+        let ticket = rotated.seal(100, b"state").unwrap();
+        assert_eq!([edge("old"), edge("new")].map(|it| it.open(100, &ticket).is_some()), [false, true]);
     }
 
     #[test]
