@@ -199,18 +199,17 @@ impl Builder {
     /// The new server does nothing until it is told to [take charge](Server::take_charge).
     pub fn inherit(self, mut ports: Ports) -> io::Result<Listener> {
         let workers = self.workers.get();
-        if let Some((_, addr)) = self.network {
-            let steering = Steering::with_key(ports.steering_key, workers);
-            return Ok(Listener { builder: self, steering, addr, ports });
-        }
-        if ports.udp.len() < workers || ports.feeds.is_empty() {
-            return Err(io::Error::other(format!("the offer lacks sockets for {workers} workers")));
-        }
-        let addr = ports.udp[0].local_addr()?;
+        let (addr, listeners) = match self.network {
+            Some((_, addr)) => (addr, 1),
+            None if ports.udp.len() < workers || ports.feeds.is_empty() => {
+                return Err(io::Error::other(format!("the offer lacks sockets for {workers} workers")));
+            }
+            None => (ports.udp[0].local_addr()?, workers),
+        };
         if !self.tcp {
             ports.tcp.clear();
         } else if ports.tcp.is_empty() {
-            ports.tcp = sockets::tcp_listeners(addr, workers)
+            ports.tcp = sockets::tcp_listeners(addr, listeners)
                 .map_err(|error| sockets::cannot_listen(addr, &error))?;
         }
         Ok(Listener { builder: self, steering: Steering::with_key(ports.steering_key, workers), addr, ports })

@@ -21,6 +21,8 @@ enum Fault {
     StopEdge,
     ReloadEdge,
     TakeOver,
+    RenewCertificate,
+    RotateSecret,
     /// One of the two edges is killed or paused soon after the new one has started.
     TroubledTakeOver,
     /// It is cut off and killed, so nobody hears that its connections have closed.
@@ -70,6 +72,8 @@ const ALL: &[Fault] = &[
     Fault::StopEdge,
     Fault::ReloadEdge,
     Fault::TakeOver,
+    Fault::RenewCertificate,
+    Fault::RotateSecret,
     Fault::TroubledTakeOver,
     Fault::EdgeLosesPower,
     Fault::OverloadEdge,
@@ -118,7 +122,7 @@ pub(crate) async fn play() {
         kinds = draw::some_of(&kinds);
     }
     if world().settings.is_gentle {
-        kinds = vec![Fault::ReloadEdge, Fault::TakeOver];
+        kinds = vec![Fault::ReloadEdge, Fault::TakeOver, Fault::RenewCertificate, Fault::RotateSecret];
     }
     let longest_gap = pick(&[1000, 3000, 10_000]);
     let mut faults = JoinSet::new();
@@ -184,6 +188,8 @@ impl Fault {
             // A further one ends the oldest edge as a stop would.
             Self::TakeOver if world.settings.is_gentle && !edge.is_at_rest() => {}
             Self::TakeOver => edge.take_over(),
+            Self::RenewCertificate => world.keys.renew(length).await,
+            Self::RotateSecret => world.keys.rotate().await,
             Self::TroubledTakeOver => {
                 edge.take_over();
                 // Each step of the hand-over takes one turn, which is far less than a timer's millisecond.

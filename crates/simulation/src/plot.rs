@@ -38,6 +38,8 @@ pub(crate) fn play(seed: u64) {
         sleep(RECOVERY).await;
         requests::call_last_round().await;
         wait_for_all().await;
+        world().keys.check_edges().await;
+        world().homes.check();
         story::pass()
     });
     kernel::run()
@@ -47,6 +49,7 @@ async fn start() {
     let world = world();
     world.operator.init().await;
     spawn_local(world.issuer.keep_rotating());
+    spawn_local(world.keys.keep_visiting());
     for backend in &world.backends {
         spawn_local(backend.supervise(requests::serve_others));
     }

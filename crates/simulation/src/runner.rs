@@ -61,7 +61,7 @@ impl Args {
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
             return runtime.expect("a runtime starts").block_on(self.run_all());
         };
-        story::open(self.story || self.log.is_some(), self.log);
+        story::open(self.story || self.log.is_some(), self.log, crate::world::logs::reader());
         if let Some(safeguard) = self.without {
             larkwire_runtime::safeguard::take_out(safeguard);
         }

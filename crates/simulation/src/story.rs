@@ -13,6 +13,7 @@ use rustc_hash::FxHasher;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::fmt::format::Writer;
 use tracing_subscriber::prelude::*;
+use tracing_subscriber::{Layer, Registry};
 
 use crate::kernel;
 
@@ -50,11 +51,11 @@ struct Story {
     is_told_whole: bool,
 }
 
-pub(crate) fn open(is_told_whole: bool, log: Option<Targets>) {
+pub(crate) fn open(is_told_whole: bool, log: Option<Targets>, reader: impl Layer<Registry> + Send + Sync) {
     STORY.lock().is_told_whole = is_told_whole;
     let timer: fn(&mut Writer<'_>) -> fmt::Result = |writer| write!(writer, "{}", heading());
     let layer = tracing_subscriber::fmt::layer().with_ansi(false).with_timer(timer);
-    tracing_subscriber::registry().with(layer.with_filter(log.unwrap_or_default())).init();
+    tracing_subscriber::registry().with(reader).with(layer.with_filter(log.unwrap_or_default())).init();
     std::panic::set_hook(Box::new(|panic| {
         let frames = Backtrace::force_capture().to_string();
         for frame in frames

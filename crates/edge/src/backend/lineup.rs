@@ -90,8 +90,9 @@ impl Lineup {
         let is_rival = |seat: &&Seat| {
             Arc::ptr_eq(&seat.upstream, upstream) || seat.upstream.backend.health() == Health::Up
         };
-        let distance =
-            |seat: &&Seat| (seat.priority, client.distance_to(seat.upstream.backend.point, seat.weight));
+        let distance = |seat: &&Seat| {
+            (seat.weight == 0, seat.priority, client.distance_to(seat.upstream.backend.point, seat.weight))
+        };
         self.seats
             .iter()
             .filter(is_rival)

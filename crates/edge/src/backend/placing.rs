@@ -48,7 +48,7 @@ impl Placing {
         let pick = || pool.pick(now, head, delivery, order.is_stream(), tried, usage);
         loop {
             let picked = match self {
-                Self::AwaitingProof { until } if now < *until && pool.lacks_proof() => {
+                Self::AwaitingProof { until } if now < *until && pool.lacks_proof(head) => {
                     *due = now + PROOF_LOOK;
                     return Poll::Pending;
                 }

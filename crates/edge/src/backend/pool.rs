@@ -134,10 +134,15 @@ impl Pool {
         }
     }
 
-    /// Whether it has no healthy backend, and a first probe may be about to give it one.
-    pub(super) fn lacks_proof(&self) -> bool {
-        !self.has_healthy()
-            && self.lineup.load().upstreams().any(|it| it.backend.health() == Health::Unproven)
+    /// Whether a first probe may be about to give it a healthy backend, or in a sticky pool this client's own.
+    pub(super) fn lacks_proof(&self, head: &Head) -> bool {
+        let lineup = self.lineup.load();
+        let mut unproven = lineup.upstreams().filter(|it| it.backend.health() == Health::Unproven);
+        if !lineup.upstreams().any(|it| it.backend.health() == Health::Up) {
+            return unproven.next().is_some();
+        }
+        lineup.is_sticky
+            && unproven.any(|it| lineup.client(head).is_some_and(|client| lineup.is_home(it, client)))
     }
 
     /// Takes a slot at the best backend, or at one that is due a trial.

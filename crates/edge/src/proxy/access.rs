@@ -14,6 +14,7 @@ use larkwire_runtime::{Body, Error, message};
 use larkwire_server::{Allowance, Hold, Peer, Protocol, Receipt, RequestHead};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
+use crate::admission;
 use crate::fields::Fields;
 use crate::head::Head;
 use crate::outgoing::Outgoing;
@@ -111,14 +112,18 @@ impl Line {
         }))
     }
 
-    /// Has the request's steps noted, and lets its backend know it by the same ID, and in the same trace.
-    pub(super) fn forward(&self, head: &mut Head) {
+    /// Has the request's steps noted, and lets its backend know it by the same ID, and in the same trace. A header that
+    /// the `route` sets or removes stays so.
+    pub(super) fn forward(&self, head: &mut Head, route: &Route) {
+        let is_free = |name| admission::barred_headers(&route.gates).all(|edited| edited.as_str() != name);
         head.trail = Some(self.trail.clone());
         let entry = self.entry.lock();
-        if head.values(REQUEST_ID.as_bytes()).next().is_none() {
+        if head.values(REQUEST_ID.as_bytes()).next().is_none() && is_free(REQUEST_ID) {
             head.set(REQUEST_ID, entry.record.id.clone());
         }
-        if let Some(traced) = &entry.traced {
+        if let Some(traced) = &entry.traced
+            && is_free(TRACEPARENT)
+        {
             head.set(TRACEPARENT, traced.for_backend().to_string());
         }
     }

@@ -76,8 +76,8 @@ impl Visit {
 
     /// Notes how the request will cross the edge.
     pub(super) fn forward(&mut self, head: &mut Head) {
-        if let Some(line) = &self.line {
-            line.forward(head);
+        if let (Some(line), Some(route)) = (&self.line, &self.route) {
+            line.forward(head, route);
         }
         if !head.method.is_safe() {
             self.write = Some(head.flow);

@@ -117,6 +117,20 @@ async fn the_operators_header_has_few_values_and_a_new_release_gets_one_after_a_
     assert_eq!(metrics.matches(&format!("{COUNT}{{class=\"interactive\"")).count(), 14, "{metrics}");
 }
 
+#[tokio::test]
+async fn a_route_that_removes_the_headers_of_the_log_and_the_trace_has_the_last_word() {
+    let mut backend = Mock::start();
+    let plain = one_route(&[&backend.url], "request_headers.remove = ['x-request-id', 'traceparent']");
+    let collector = crate::support::Vacancy::new();
+    let settings = format!("otlp.endpoint = '{}'\n{plain}[[route]]\npath = '/traced'", collector.url);
+    let site = Site::start(&settings).await;
+    for (path, expected) in [("/traced", 2), ("/", 0)] {
+        let (_answer, exchange) = (site.open(get(path)), backend.next().await);
+        let is_added = |line: &&String| line.starts_with("x-request-id:") || line.starts_with("traceparent:");
+        assert_eq!(exchange.lines().iter().filter(is_added).count(), expected, "{path}");
+    }
+}
+
 #[test]
 fn a_bad_setting_for_metrics_or_spans_is_refused_with_its_line() {
     let folder = folder();

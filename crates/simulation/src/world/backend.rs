@@ -85,6 +85,7 @@ impl Backend {
     pub(crate) async fn supervise(&'static self, others: Others) {
         loop {
             self.machine.spawn(self.serve(others)).ended().await;
+            world().homes.on_trouble(self.index);
             sleep(spell(8000)).await;
         }
     }
@@ -92,6 +93,7 @@ impl Backend {
     /// It takes no more connections, and ends once the open ones have.
     pub(crate) fn stop(&self) {
         self.listener.take();
+        world().homes.on_trouble(self.index);
     }
 
     pub(crate) fn afflict(&self, ailment: Ailment, length: Duration) {
@@ -164,6 +166,7 @@ impl Backend {
         request: Request<Incoming>,
         others: Others,
     ) -> io::Result<Response<Body>> {
+        world().homes.on_request(self.index, request.headers());
         let (mut head, body) = request.into_parts();
         gateway::arrive(&mut head, SETTLE_PATH);
         let ailment =

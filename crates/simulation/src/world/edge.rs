@@ -109,7 +109,10 @@ impl Edge {
 
     /// What `larkwire edge` does.
     async fn run(&self, start: Start) {
-        let build = Build::draw();
+        while !world().keys.are_whole() {
+            sleep(LOOK_EVERY).await;
+        }
+        let build = Build::draw(world().keys.secret_lines());
         let ledger = world().ledger.location_from(Node::Edge(self.index));
         note!(WORLD, "process {} starts ({start:?}): {build:?}", kernel::current().id);
         let config = self.config(&ledger, &build);
@@ -135,6 +138,7 @@ impl Edge {
                 tokio::select! {
                     Call::Leave = edge.next_call() => break,
                     signal = signals.recv() => match signal {
+                        Some(Signal::Reload) if !world().keys.are_whole() => {}
                         Some(Signal::Reload) => {
                             let reloaded = edge.reload(&self.config(&ledger, &build));
                             check!(WORLD, reloaded.as_ref().is_ok_and(Vec::is_empty), "a reload has given {reloaded:?}");

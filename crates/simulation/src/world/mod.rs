@@ -9,13 +9,16 @@ pub(crate) mod call;
 pub(crate) mod crowd;
 pub(crate) mod edge;
 pub(crate) mod gateway;
+pub(crate) mod keys;
 pub(crate) mod ledger;
+pub(crate) mod logs;
 pub(crate) mod net;
 pub(crate) mod operator;
 pub(crate) mod phone;
 pub(crate) mod purges;
 pub(crate) mod requests;
 pub(crate) mod settings;
+pub(crate) mod sticky;
 pub(crate) mod users;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -29,13 +32,15 @@ use tokio::sync::broadcast;
 use self::backend::Backend;
 use self::call::{Answer, Call};
 use self::edge::Edge;
+use self::keys::Keys;
 use self::ledger::Ledger;
 use self::net::Cuts;
 use self::operator::Operator;
 use self::phone::Phone;
 use self::purges::PurgeList;
 use self::requests::Kind;
-use self::settings::{PER_USER_HOST, SHARED_HOST, Settings};
+use self::settings::Settings;
+use self::sticky::Homes;
 use self::users::Issuer;
 use crate::{draw, kernel};
 
@@ -46,7 +51,8 @@ pub(crate) const CALM_AT: Duration = Duration::from_secs(60);
 pub(crate) struct World {
     pub(crate) settings: Settings,
     pub(crate) kinds: Vec<Kind>,
-    pub(crate) certificate: String,
+    pub(crate) keys: Keys,
+    pub(crate) homes: Homes,
     pub(crate) issuer: Issuer,
     pub(crate) cuts: Cuts,
     /// That of the process which no fault strikes.
@@ -94,20 +100,12 @@ pub(crate) fn is_stormy() -> bool {
 impl World {
     pub(crate) fn make() {
         let settings = Settings::draw();
-        let made = rcgen::generate_simple_self_signed([SHARED_HOST, PER_USER_HOST].map(String::from));
-        let made = made.expect("a certificate can be made");
         let issuer = Issuer::new();
-        let files = [
-            ("cert.pem", made.cert.pem()),
-            ("key.pem", made.signing_key.serialize_pem()),
-            (users::KEY_FILE, issuer.key_set()),
-        ];
-        for (name, text) in files {
-            fs::write(name, text).expect("the folder can be written in");
-        }
+        fs::write(users::KEY_FILE, issuer.key_set()).expect("the folder can be written in");
         let world = Self {
             kinds: draw::some_of(requests::ALL),
-            certificate: made.cert.pem(),
+            keys: Keys::new(),
+            homes: Homes::default(),
             issuer,
             cuts: Cuts::default(),
             runtime: Handle::current(),

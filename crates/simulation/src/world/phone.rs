@@ -111,7 +111,7 @@ impl Phone {
         note!(WORLD, "the app starts{}", if is_standard { ", with standard HTTP/3" } else { "" });
         let mut builder = Client::builder()
             .server_name(SHARED_HOST)
-            .root_pem(&world.certificate)
+            .root_pem(world.keys.roots())
             .network(Arc::new(Way { phone: self.index, radio: CELLULAR }))
             .standard(is_standard)
             .tcp_fallback(needs_tcp || !one_in(4));

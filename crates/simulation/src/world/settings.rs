@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use crate::draw::{below, one_in, pick, up_to};
 use crate::world::caching::Caching;
-use crate::world::gateway;
 use crate::world::net::Node;
 use crate::world::users::KEY_FILE;
+use crate::world::{gateway, sticky};
 
 pub(crate) const SHARED_HOST: &str = "api.test";
 /// Each of its users has keys of their own.
@@ -31,7 +31,9 @@ pub(crate) struct Settings {
     pub(crate) caching: Caching,
     /// Whether routes have a [gateway]'s steps.
     pub(crate) has_steps: bool,
-    /// Its only faults are reloads and take-overs, which must fail nothing.
+    /// Whether every edge has all backends in one [sticky] pool.
+    pub(crate) is_sticky: bool,
+    /// Its only faults are reloads, take-overs, renewals and rotations, which must fail nothing.
     pub(crate) is_gentle: bool,
 }
 
@@ -55,6 +57,7 @@ pub(crate) struct Build {
     memory_mib: usize,
     cache_kib: usize,
     drain_seconds: u64,
+    secret_lines: &'static str,
 }
 
 /// What a reload may change.
@@ -73,6 +76,7 @@ pub(crate) struct Rules {
     /// With none, the limit is measured.
     max_waiting: Option<usize>,
     has_client_silence: bool,
+    has_access_log: bool,
     steps: Option<u8>,
 }
 
@@ -97,6 +101,7 @@ impl Settings {
             ]),
             caching: Caching::draw(),
             has_steps: one_in(2),
+            is_sticky: one_in(4),
             is_gentle: one_in(10),
         }
     }
@@ -116,6 +121,7 @@ impl Settings {
             memory_mib,
             cache_kib,
             drain_seconds,
+            secret_lines,
         } = build;
         let Rules {
             hedges,
@@ -132,6 +138,8 @@ impl Settings {
         let backends = Vec::from_iter(rules.backends.iter().map(url));
         let line_if = |is_on: bool, line: &str| if is_on { line.to_owned() } else { String::new() };
         let health_path = line_if(rules.has_health_path, "health_path = '/health'");
+        let sticky = line_if(self.is_sticky, sticky::POOL_LINES);
+        let reports = line_if(rules.has_access_log, "access_log = true\nmetrics_header = 'x-call'");
         let settle_path = line_if(rules.settles, &format!("settle_path = '{SETTLE_PATH}'"));
         let user = format!("user = {{ jwks = '../{KEY_FILE}'{} }}", gateway::claim_header(rules.steps));
         let user = |host| line_if(self.checks_user_at(host), &user);
@@ -174,6 +182,8 @@ impl Settings {
             "listen = '{listen}'
             cert = '../cert.pem'
             key = '../key.pem'
+            {secret_lines}
+            {reports}
             edge_id = {edge}
             ledger = {ledger:?}
             key_retention = '{retention}s'
@@ -192,6 +202,7 @@ impl Settings {
             backends = {backends:?}
             {max_waiting}
             {health_path}
+            {sticky}
             [pool.canary]
             backends = ['{canary}']
             [[route]]
@@ -218,8 +229,9 @@ impl Settings {
 }
 
 impl Build {
-    pub(crate) fn draw() -> Self {
+    pub(crate) fn draw(secret_lines: &'static str) -> Self {
         Self {
+            secret_lines,
             workers: pick(&[1, 1, 2, 3]),
             table_bytes: pick(&[0, 512, 4096, 16_384, 16_384]),
             blocked_streams: pick(&[0, 2, 16, 512]),
@@ -246,7 +258,9 @@ impl Rules {
     pub(crate) fn draw(settings: &Settings) -> Self {
         let surely = below(settings.backends);
         Self {
-            backends: (0..settings.backends).filter(|backend| *backend == surely || !one_in(4)).collect(),
+            backends: (0..settings.backends)
+                .filter(|backend| settings.is_sticky || *backend == surely || !one_in(4))
+                .collect(),
             has_health_path: one_in(2),
             settles: match settings.settling {
                 Settling::Never => false,
@@ -257,10 +271,11 @@ impl Rules {
             reads_body_first: one_in(2),
             head_seconds: pick(&[3, 10, 60]),
             running_wait_millis: pick(&[100, 5000]),
-            canary: (below(settings.backends), pick(&[0, 0, 30])),
+            canary: (below(settings.backends), if settings.is_sticky { 0 } else { pick(&[0, 0, 30]) }),
             requests_a_second: pick(&[2, 1000, 1000, 1000]),
             steps: settings.has_steps.then(|| pick(&[1, 2])),
             has_client_silence: one_in(3),
+            has_access_log: one_in(2),
             max_waiting: pick(&[Some(4), None, None]),
         }
     }
