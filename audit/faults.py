@@ -89,6 +89,15 @@ class Faults:
                 if "purged" not in answer:
                     raise RuntimeError(f"edge{index} answered a purge with {answer!r}")
 
+    async def list_a_purge(self) -> None:
+        """Edges read the list twice a second. One that is paused or down has to catch up before its next hit."""
+        purges = self.system.folder / "purges.txt"
+        with self.system.fault("purge"):
+            last = len(purges.read_text().splitlines())
+            with purges.open("a") as file:
+                file.write(f"{last + 1} /http/maps\n{last + 2} /h2c/maps\n")
+            await asyncio.sleep(2)
+
     async def change_pools(self) -> None:
         """Backends leave and join, and a canary grows or shrinks."""
         self.system.members = self.random.sample(range(BACKENDS), self.random.randint(1, BACKENDS))

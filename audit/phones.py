@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import gzip
 import hashlib
 import json
 import time
+import zlib
 from dataclasses import replace
 from pathlib import Path
 
@@ -37,6 +39,9 @@ class Phones:
         assert self.child.stdout
         async for line in self.child.stdout:
             ending = json.loads(line)
+            if coded := ending.pop("coded", None):
+                with contextlib.suppress(OSError, EOFError, zlib.error):  # The digest then matches no backend's.
+                    ending["body"] = hashlib.sha256(gzip.decompress(bytes.fromhex(coded))).hexdigest()
             send, ended = self.waiting[ending["send"]]
             send.endings.append(ending)
             send.ended = time.time()

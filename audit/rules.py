@@ -7,8 +7,8 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from itertools import zip_longest
 
-from record import DEADLINE, Fields, Json, Record, Send
-from system import EDGES
+from record import DEADLINE, Fields, Json, Order, Record, Send
+from system import EDGES, REWRITE
 
 Cases = Iterator[str | None]
 Rule = Callable[[Record], Cases]
@@ -44,8 +44,25 @@ def without(fields: Fields, names: set[str]) -> Fields:
 def has_head_of(record: Record, send: Send, run: Json) -> bool:
     added = ADDED_TO_RESPONSES | (ADDED_BY_CACHES if record.facts["setup"]["cache"] else set())
     got = [field for field in without(send.ending["headers"], added) if "larkwire-" not in field[0]]
-    answer = run["answer"]
-    return bool(send.ending["status"] == answer["status"] and got == without(answer["headers"], FRAMING))
+    wanted = without(run["answer"]["headers"], FRAMING)
+    if record.facts["setup"]["gateway"] and send.order.kind == "map":
+        return send.ending["status"] == run["answer"]["status"] and is_coded_rightly(send, got, wanted)
+    return bool(send.ending["status"] == run["answer"]["status"] and got == wanted)
+
+
+def is_coded_rightly(send: Send, got: Fields, sent: Fields) -> bool:
+    """Only a phone that accepts gzip gets it, and then with a weak tag, and with `vary` saying so."""
+    varies = {name.strip() for field, value in got if field == "vary" for name in value.split(",")}
+    if is_coded := ["content-encoding", "gzip"] in got:
+        if "accept-encoding" not in varies or "accept-encoding" not in dict(send.order.headers):
+            return False
+        sent = [[name, f"W/{value}" if name == "etag" else value] for name, value in sent]
+    changed = {"vary", "content-encoding"} if is_coded else {"vary"}
+    return "accept-language" in varies and without(got, changed) == without(sent, changed)
+
+
+def target_at_backend(record: Record, order: Order) -> str:
+    return REWRITE * bool(record.facts["setup"]["gateway"]) + order.target
 
 
 def is_from_backend(send: Send) -> bool:
@@ -79,10 +96,22 @@ def exact_requests(record: Record) -> Cases:
             got = without(got, {"range", "if-range"})
         if order.kind == "map":  # The cache may ask whether what it has still holds.
             got = without(got, {"if-none-match"})
+        if got and got[-1][0] == "x-request-id" and re.fullmatch("[0-9a-f]{32}", got[-1][1]):
+            got.pop()  # The edge that keeps an access log names the request.
+        if record.facts["setup"]["gateway"]:
+            sent.append(["x-asked-for", order.target])
+            if order.kind == "map":  # The cache fetches one plain body for all codings.
+                sent, got = without(sent, {"accept-encoding"}), without(got, {"accept-encoding"})
         if order.kind == "entry" and run["refused"]:  # Its sender had a stale token.
             sent, got = without(sent, {"authorization"}), without(got, {"authorization"})
         key = dict(order.headers).get("idempotency-key", run["key"] or "").strip('"')
-        wanted = (order.method, dict(order.headers).get("host", "localhost"), order.target, order.body, key)
+        wanted = (
+            order.method,
+            dict(order.headers).get("host", "localhost"),
+            target_at_backend(record, order),
+            order.body,
+            key,
+        )
         found = (run["method"], run["host"], run["target"], run["body"] or order.body, (run["key"] or "").strip('"'))
         changes = [(a, b) for a, b in zip_longest([*wanted, *sent], [*found, *got]) if a != b]
         yield unless(not changes, f"{order.send} reached a backend changed: {changes[:1]}")
@@ -130,7 +159,10 @@ def cache_is_true(record: Record) -> Cases:
             yield f"no backend gave the head of {send}"
         elif send.outcome == "Response" and (run["broken"] or run["answer"]["body"] != send.ending["body"]):
             yield f"no backend gave the body of {send}"
-        elif (run["target"], language(run["headers"])) != (send.order.target, language(send.order.headers)):
+        elif (run["target"], language(run["headers"])) != (
+            target_at_backend(record, send.order),
+            language(send.order.headers),
+        ):
             yield f"another URL's or language's response went to {send}"
         elif run["call"] == send.order.call:
             yield None
@@ -448,6 +480,8 @@ def features_are_used(record: Record) -> Cases:
         statuses = [dict(send.ending.get("headers", [])).get("cache-status", "") for send in sends]
         for word in ("hit", "collapsed", "stale"):
             yield unless(any(word in status for status in statuses), f"no cache-status had {word}")
+    if setup["gateway"]:
+        yield unless(any("content-encoding" in dict(send.ending.get("headers", [])) for send in sends), "no gzip")
     if setup["idle_timeout"]:
         yield unless(any(EARLY_MARK in run["headers"] for run in record.runs), "no read went early")
     if launches := [send for send in sends if send.order.kind == "launch"]:

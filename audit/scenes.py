@@ -174,6 +174,11 @@ def cache_faults(faults: Faults, workload: Workload) -> Awaitable[object]:
     return asyncio.gather(strikes, take_overs(faults, workload))
 
 
+def gateway_faults(faults: Faults, workload: Workload) -> Awaitable[object]:
+    strikes = faults.deal(SECONDS, *faults.of_edges(), *faults.of(faults.system.edges, "take-over", "reload"))
+    return asyncio.gather(strikes, backends(faults, workload), faults.deal(SECONDS, faults.list_a_purge))
+
+
 def changing_pools(faults: Faults, _: Workload) -> Awaitable[object]:
     return faults.deal(AIMED_SECONDS, faults.change_pools)
 
@@ -302,6 +307,9 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
             on_edges("crash", "pause", "take-over"),
             Habits(rest=2, launches=True),
             ("patient",),
+        ),
+        "gateway": Scene(
+            Setup(CITY, cache=True, settles=True, gateway=True), gateway_faults, Habits(rest=2, maps=True), ("patient",)
         ),
     }
 

@@ -24,6 +24,8 @@ LIBC = ctypes.CDLL(None)
 # No step takes this long, even on a busy machine.
 PATIENCE = 180
 EDGES, BACKENDS = 3, 3
+# What a gateway's routes put before each path.
+REWRITE = "/v2"
 EDGE, LINK, ADMIN, BACKEND, GATHERER, CELLULAR = 21001, 21002, 21003, 21004, 21005, 21006
 
 
@@ -130,6 +132,8 @@ class Setup:
     idle_timeout: str | None = None
     # Backends keep a table of attempts, and routes have a `settle_path`.
     settles: bool = False
+    # Routes compress, rewrite their prefix and set a header. Pools are sticky, and purges go by a list.
+    gateway: bool = False
 
 
 class System:
@@ -224,6 +228,8 @@ class System:
                     self.cellular_links.append(Process(folder, f"cellular{index}", [*command, *flags], None))
         if setup.directory:
             self.list_edges(range(EDGES))
+        if setup.gateway:
+            (folder / "purges.txt").touch()
         for process in [*self.backends, *self.links, *self.cellular_links, *self.edges, *self.gatherers]:
             await process.start()
 
@@ -256,18 +262,23 @@ class System:
             text += f'directory = "edges.txt"\nlisted_as = "{host}:{LINK}"\n'
         if setup.cache:
             text += 'cache_budget = "1MiB"\n'  # So that responses are evicted too.
+        if setup.gateway:
+            text += 'purge_list = "purges.txt"\npool.http.sticky = true\npool.h2c.sticky = true\n'
         for pool in ("http", "h2c"):
             text += f"pool.{pool}.backends = {json.dumps([f'{pool}://{backend}' for backend in backends])}\n"
         more = "refused_statuses = [401]\n" + "backend_reads_body_first = true\n" * setup.reads_first
         more += "cache = true\n" * setup.cache
         more += "hedge = true\nbackend_is_direct = true\n"
+        if setup.gateway:
+            more += 'compress = true\nrequest_headers = { set = { x-asked-for = "${target}" } }\n'
         if self.rate_limit:
             more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
         for pool, other in (("http", "h2c"), ("h2c", "http")):
             canary = f'[[route.canary]]\npool = "{other}"\npercent = {self.canary_percent}\n'
             rest = more + f'settle_path = "/{pool}/settle"\n' * setup.settles + canary * bool(self.canary_percent)
-            text += f'[[route]]\npath = "/{pool}"\npool = "{pool}"\nrequire_key = false\n{rest}'
-            text += f'[[route]]\npath = "/{pool}/pay"\npool = "{pool}"\nrequire_key = true\n{rest}'
+            for path, requires_key in ((f"/{pool}", "false"), (f"/{pool}/pay", "true")):
+                rewrite = f'rewrite_prefix = "{REWRITE}{path}"\n' * setup.gateway
+                text += f'[[route]]\npath = "{path}"\npool = "{pool}"\nrequire_key = {requires_key}\n{rewrite}{rest}'
         (self.folder / f"edge{index}.toml").write_text(text)
 
     async def ask_admin(self, index: int, request: str) -> str:

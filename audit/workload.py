@@ -205,6 +205,8 @@ class Workload:
         plan = replace(plan, gap=draw.choice([0, 0, 100]), broken=int(self.mishap(10)))
         extra = ["x-cache-control", control], ["accept-language", draw.choice(["en", "en", "fr"])]
         order = self.order("map", phone, "GET", f"maps/{int(draw.paretovariate(0.5))}", plan, *extra)
+        if self.system.setup.gateway and self.chance(60):
+            order = with_header(order, "accept-encoding", "gzip")
         await self.send(replace(order, target=order.target.partition("?")[0]))
 
     async def position(self, phone: int) -> None:

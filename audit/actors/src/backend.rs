@@ -80,7 +80,8 @@ fn write(mut record: &File, line: &Value) -> std::io::Result<()> {
 }
 
 /// The header `x-plan` says what to do: see `Plan` in `audit/record.py`.
-/// With `x-cache-control`, the response has that `cache-control`, varies by language and sets no cookie.
+/// With `x-cache-control`, the response has that `cache-control`, varies by language, sets no cookie
+/// and has a type that an edge may compress.
 async fn answer(
     request: Request<Incoming>,
     record: Arc<File>,
@@ -147,6 +148,7 @@ async fn answer(
     if let Some(control) = head.headers.get("x-cache-control") {
         let headers = response.headers_mut();
         headers.remove("set-cookie");
+        headers.insert("content-type", HeaderValue::from_static("application/x-protobuf"));
         headers.insert("cache-control", control.clone());
         headers.insert("vary", HeaderValue::from_static("accept-language"));
     }

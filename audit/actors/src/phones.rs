@@ -141,7 +141,11 @@ async fn read(response: Response<Body>, order: &Order, ending: &mut Value) -> Re
         ending["compression"] = (size.encoded as f64 / size.raw as f64).into();
     }
     sleep(Duration::from_secs_f64(order.read_after)).await;
-    ending["body"] = sha256(&body.bytes(1 << 26).await?).into();
+    let body = body.bytes(1 << 26).await?;
+    ending["body"] = sha256(&body).into();
+    if head.headers.contains_key("content-encoding") {
+        ending["coded"] = hex::encode(&body).into();
+    }
     ending["outcome"] = "Response".into();
     Ok(())
 }
