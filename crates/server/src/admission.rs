@@ -14,6 +14,7 @@ use tokio::sync::oneshot;
 
 use super::Stats;
 use super::admitted::Exchange;
+use super::batching::Errands;
 use super::controller::{Class, Controller, Panner, Warning};
 use super::memory::{Account, Hold, Level, MemoryBudget, Transport};
 use super::roster::Roster;
@@ -40,6 +41,7 @@ pub(super) struct Resources {
     /// The one that all workers share.
     pub(super) census: Arc<Mutex<crate::Census>>,
     pub(super) roster: Roster,
+    pub(super) errands: Errands,
     /// New TCP connections that wait for the worker to look for so many bytes.
     pub(super) newcomers: Mutex<Vec<(usize, oneshot::Sender<()>)>>,
 }
@@ -69,6 +71,7 @@ impl Resources {
             round_wanted: AtomicWaker::new(),
             tally: Tally::default(),
             roster: Roster::default(),
+            errands: Errands::default(),
             newcomers: Mutex::default(),
         }
     }

@@ -102,9 +102,6 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
             self.untold = if self.is_rationing { self.connections.len() } else { 0 };
         }
         self.holds_bulk = controller.has_downloads_take_turns(now);
-        if let Some(batching) = &self.batching {
-            batching.set_beat(now, controller.beat(now));
-        }
         drop(controller);
         self.announce_ration();
         while let Some(turn) = { self.resources.controller.lock().next(now) } {
@@ -160,6 +157,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         self.resources.round_wanted.register(cx.waker());
         let mut controller = self.resources.controller.lock();
         controller.end_round(now, backlog);
+        if let Some(batching) = &self.batching {
+            batching.set_beat(now, controller.beat(now), &self.resources.errands);
+        }
         let is_due = controller.due(now).is_some_and(|due| {
             due <= now || {
                 self.alarm.as_mut().reset(due.into());
@@ -231,7 +231,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Owner for Dispatch
                 }
                 state.h3.quic_mut().hold_bulk(self.holds_bulk || connection.is_in_line);
                 self.idlers.on_visit(now, session.handle);
-                self.batching.iter_mut().for_each(|batching| batching.on_visit(now, session.handle));
+                if let Some(batching) = &mut self.batching {
+                    batching.on_visit(now, session.handle, || state.h3.quic().min_rtt());
+                }
             }
             Notice::Status => {}
             Notice::Gone => {

@@ -25,6 +25,7 @@ impl Exchange {
             hold: admitted.hold,
             resources: resources.clone(),
             answers_head: false,
+            _errand: resources.errands.begin(head.profile),
             arrived,
         };
         let Ok(ControlData { method, uri, raw_target }) = ControlData::read(&head.fields) else {

@@ -14,6 +14,7 @@ use larkwire_runtime::driver::Sender;
 use larkwire_runtime::{BoxError, semantics};
 
 use super::admission::Resources;
+use super::batching::Errand;
 use super::memory::Hold;
 use super::{Peer, ResponseHead, own_answers};
 
@@ -24,6 +25,7 @@ pub struct Responder {
     pub(super) resources: Arc<Resources>,
     pub(super) answers_head: bool,
     pub(super) arrived: Instant,
+    pub(super) _errand: Option<Errand>,
 }
 
 /// What follows a response's head.

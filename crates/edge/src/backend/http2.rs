@@ -38,6 +38,8 @@ use crate::progress::unless_stalled;
 
 /// A response's first window, and so the most that is read ahead of a client that has always been slow.
 pub(super) const WINDOW_BYTES: u32 = 32 * 1024;
+/// A window grows if it is read within two round trips. To a near backend, those are mostly a busy worker's own turns.
+const LEAST_ROUND_TRIP: Duration = Duration::from_millis(6);
 /// The least that RFC 9113 section 6.5.2 recommends a server to allow. More requests get another connection.
 ///
 /// A stream that is reset keeps its place for good, so this also bounds the resets on a connection. Netty ends one at 201.
@@ -134,7 +136,7 @@ impl Http2 {
         let socket = io.tcp().map(AsRawFd::as_raw_fd);
         let cut = Arc::new(Notify::new());
         let linger = Linger::default();
-        let credit = Credit::new(WINDOW_BYTES);
+        let credit = Credit::with_least_round_trip(WINDOW_BYTES, LEAST_ROUND_TRIP);
         let (sender, mut connection) = client::Builder::new()
             .enable_push(false)
             .max_header_list_size(MAX_HEAD_BYTES as u32)

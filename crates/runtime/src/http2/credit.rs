@@ -29,6 +29,7 @@ pub struct Credit(Arc<Books>);
 struct Books {
     /// `None` leaves the windows to h2.
     first_window: Option<u32>,
+    least_round_trip: Duration,
     entries: Mutex<Entries>,
     connection: AtomicWaker,
 }
@@ -45,8 +46,13 @@ struct Entries {
 impl Credit {
     /// For a connection whose h2 is set to [`LARGEST_WINDOW`] and [`CONNECTION_WINDOW`].
     pub fn new(first_window: u32) -> Self {
+        Self::with_least_round_trip(first_window, Duration::ZERO)
+    }
+
+    /// The same, where credit may take so long to be used however near the peer is.
+    pub fn with_least_round_trip(first_window: u32, least_round_trip: Duration) -> Self {
         debug_assert!(first_window <= LARGEST_WINDOW);
-        Self(Arc::new(Books { first_window: Some(first_window), ..Books::default() }))
+        Self(Arc::new(Books { first_window: Some(first_window), least_round_trip, ..Books::default() }))
     }
 
     pub(super) fn first_window(&self) -> Option<u32> {
@@ -94,9 +100,9 @@ impl Credit {
         }
     }
 
-    /// Zero until it is known.
+    /// The least until it is known.
     pub(super) fn round_trip(&self) -> Duration {
-        self.0.entries.lock().round_trip
+        self.0.entries.lock().round_trip.max(self.0.least_round_trip)
     }
 
     pub(super) fn wake_by(&self, connection: &Waker) {

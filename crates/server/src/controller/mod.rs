@@ -291,8 +291,7 @@ impl<T> Controller<T> {
         if self.is_full(now) { 1.0 } else { self.busy.max(self.processor_share).min(1.0) }
     }
 
-    /// How long a worker with a crowd of clients lets work gather. A request waits for up to two beats: once as it
-    /// arrives, and once as its backend answers.
+    /// For how long a worker with a crowd of clients lets work gather, at the least.
     pub(super) fn beat(&self, now: Instant) -> Duration {
         let [light, heavy] = BEAT_LOADS;
         let [short, long] = BEATS;

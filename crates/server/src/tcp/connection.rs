@@ -26,6 +26,7 @@ use super::last_word::{BodyGuard, Debt};
 use super::rewrite;
 use super::socket::Limits;
 use crate::admission::Quota;
+use crate::batching::Errand;
 use crate::controller::Class;
 use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
@@ -57,6 +58,7 @@ pub(super) struct Admission {
     class: Class,
     member: Arc<Member>,
     debt: Option<Debt>,
+    _errand: Option<Errand>,
 }
 
 impl Admission {
@@ -122,7 +124,8 @@ impl<S> TcpConnection<S> {
         let (hold, class) = admitted?;
         let repeats_in_silence = self.software == Software::Other && !profile.is_read();
         let debt = repeats_in_silence.then(|| Debt::new(self.member.clone()));
-        Some(Rc::new(Admission { hold, class, member: self.member.clone(), debt }))
+        let _errand = self.front.resources.errands.begin(profile);
+        Some(Rc::new(Admission { hold, class, member: self.member.clone(), debt, _errand }))
     }
 
     pub(super) fn count_unreadable(&self, status: http::StatusCode) {
