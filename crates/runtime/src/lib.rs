@@ -22,6 +22,8 @@ pub mod naming;
 #[doc(hidden)]
 pub mod order;
 #[doc(hidden)]
+pub mod own_answers;
+#[doc(hidden)]
 pub mod probe;
 #[doc(hidden)]
 pub mod rewritten;

@@ -15,10 +15,10 @@ pub const TIME: HeaderName = HeaderName::from_static("larkwire-time");
 
 /// Whether `request` is the question for the time.
 pub fn asks_for_time<B>(request: &Request<B>) -> bool {
-    is_time_query(request.method(), || request.headers().get(QUERY).map(HeaderValue::as_bytes))
+    is_time_query(request.method(), |name| request.headers().get(name).map(HeaderValue::as_bytes))
 }
 
-/// The same, given a way to the request's first [`QUERY`].
-pub fn is_time_query<'a>(method: &Method, query: impl FnOnce() -> Option<&'a [u8]>) -> bool {
-    method == Query::METHOD && query() == Some(TIME_QUERY.as_bytes())
+/// The same, given a way to the request's first field of a name.
+pub fn is_time_query<'a>(method: &Method, first: impl FnOnce(HeaderName) -> Option<&'a [u8]>) -> bool {
+    method == Query::METHOD && first(QUERY) == Some(TIME_QUERY.as_bytes())
 }

@@ -5,6 +5,7 @@ use std::time::Instant;
 
 use larkwire_h3::{Field, StreamId, quic};
 use larkwire_runtime::driver::{Head, Receiver, Sender, Session, State};
+use larkwire_runtime::own_answers;
 
 use super::admission::{Quota, Resources};
 use super::admitted::{Exchange, Responder};
@@ -34,8 +35,8 @@ impl Connection {
         {
             let h3 = &mut session.lock().h3;
             h3.decode_on_demand();
-            h3.mark_refusals(&crate::own_answers::UNREADABLE_FIELD);
-            h3.set_stand_in(&crate::own_answers::CUT_OFF);
+            h3.mark_refusals(&own_answers::UNREADABLE_FIELD);
+            h3.set_stand_in(&own_answers::CUT_OFF);
         }
         Self { session, handshaking: true, early: None, quota: Quota::new(account, now), is_in_line: false }
     }

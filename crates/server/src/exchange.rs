@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use http::Method;
 use http::header::HeaderValue;
-use larkwire_runtime::payment::QUERY;
-use larkwire_runtime::{Body, order};
+use larkwire_runtime::{Body, order, own_answers};
 
 use super::admission::Resources;
 use super::admitted::Exchange;
 use super::request_head::ControlData;
-use super::{Allowance, Handler, Interim, RequestHead, Responder, UploadLimit, own_answers};
+use super::{Allowance, Handler, Interim, RequestHead, Responder, UploadLimit};
 
 impl Exchange {
     /// Begins the request while it is still in the processor's cache, and returns what is left to do for it.
@@ -33,7 +32,7 @@ impl Exchange {
             return None;
         };
         let value = |name: &str| head.fields.iter().find(|it| it.name == name).map(|it| &it.value);
-        if order::is_time_query(&method, || value(QUERY.as_str()).map(|query| &query[..])) {
+        if order::is_time_query(&method, |name| value(name.as_str()).map(|query| &query[..])) {
             responder.answer_for_service(own_answers::time());
             return None;
         }

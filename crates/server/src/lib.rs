@@ -41,7 +41,6 @@ mod keys;
 mod load;
 mod machine;
 mod memory;
-mod own_answers;
 mod proxy_protocol;
 mod request_head;
 mod responder;

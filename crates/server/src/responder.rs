@@ -11,12 +11,12 @@ use http::{Response, StatusCode};
 use larkwire_h3::quic::Receipt;
 use larkwire_h3::{Field, SendError};
 use larkwire_runtime::driver::Sender;
-use larkwire_runtime::{BoxError, semantics};
+use larkwire_runtime::{BoxError, own_answers, semantics};
 
 use super::admission::Resources;
 use super::batching::Errand;
 use super::memory::Hold;
-use super::{Peer, ResponseHead, own_answers};
+use super::{Peer, ResponseHead};
 
 /// The way to answer an HTTP/3 request. Dropped before the response's end, it resets the stream: the outcome is unknown.
 pub struct Responder {

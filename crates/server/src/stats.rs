@@ -6,10 +6,10 @@ use std::time::Duration;
 use http::StatusCode;
 use larkwire_h3::HeaderBytes;
 use larkwire_runtime::driver::{self, Session};
+use larkwire_runtime::own_answers;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::own_answers::UNREADABLE_FIELD;
 use crate::{Census, Peer};
 
 const STALL: Duration = Duration::from_secs(3);
@@ -111,13 +111,7 @@ impl Tally {
     pub(super) fn count_unreadable(&self, peer: Peer, status: StatusCode) {
         self.count(|stats| stats.unreadable_requests += 1);
         if self.0.lock().logs_unreadable {
-            tracing::info!(
-                target: "access",
-                peer = %peer.addr,
-                protocol = ?peer.protocol,
-                status = status.as_u16(),
-                verdict = UNREADABLE_FIELD.1,
-            );
+            own_answers::log_unreadable(peer.addr, peer.protocol, status);
         }
     }
 

@@ -17,7 +17,7 @@ use http_body::{Frame, SizeHint};
 use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
 use larkwire_runtime::shedding::GUESS;
-use larkwire_runtime::{Body, BoxError, driver, order, semantics};
+use larkwire_runtime::{Body, BoxError, driver, order, own_answers, semantics};
 use tokio::time::{sleep_until, timeout};
 use tower_service::Service;
 
@@ -32,7 +32,7 @@ use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
 use crate::request_head::Arrived;
 use crate::roster::Member;
-use crate::{Allowance, Peer, Software, heads, own_answers};
+use crate::{Allowance, Peer, Software, heads};
 
 /// What a running request is taken to hold in hyper or h2 and in the service, and for each of its fields.
 const REQUEST_BYTES: usize = 48 * 1024;

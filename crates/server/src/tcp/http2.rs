@@ -18,7 +18,7 @@ use larkwire_runtime::http2::send::{STALLED, send_in_turn, unless_stalled};
 use larkwire_runtime::http2::{mark_never_indexed, receive};
 use larkwire_runtime::rewritten::{Rewritten, STEPS_PER_TURN};
 use larkwire_runtime::semantics;
-use larkwire_runtime::{Body, BoxError, message};
+use larkwire_runtime::{Body, BoxError, message, own_answers};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -28,7 +28,7 @@ use super::connection::{Admission, TcpConnection};
 use super::rewrite;
 use super::streams::Streams;
 use super::{BUFFER_BYTES, Stream};
-use crate::{Interim, own_answers};
+use crate::Interim;
 
 const STREAMS: u32 = 256;
 /// A stream's first window. It is charged when a request with a body is admitted.

@@ -11,10 +11,11 @@ use std::task::{Context, Poll, Waker};
 
 use bytes::{Buf, BytesMut};
 use httparse::Status;
+use larkwire_runtime::own_answers;
 use larkwire_runtime::rewritten::{Rewrite, Step};
 
 use super::RAW_TARGET;
-use crate::{own_answers, target};
+use crate::target;
 
 pub(in crate::tcp) const MAX_FIELDS: usize = 1000;
 const MAX_CHUNK_LINE_BYTES: usize = 1024;
