@@ -38,7 +38,7 @@ use crate::time::Time;
 use crate::transport_parameters::TransportParameters;
 
 /// The most memory that an open stream takes, apart from its data.
-pub const STREAM_STATE_BYTES: usize = size_of::<Stream>() + 512;
+pub const STREAM_STATE_BYTES: usize = size_of::<SendStream>() + size_of::<RecvStream>() + 512;
 
 /// One request, and HTTP/3's own streams. Its first credit may not fill a link, so it gets more as it opens.
 const FEW_STREAMS: usize = 7;
@@ -239,9 +239,10 @@ impl Streams {
         let (is_ours, is_bidi) = (id.initiator() == self.side, id.dir() == Dir::Bi);
         let credit = if is_ours { self.first_credit.1[id.dir() as usize] } else { self.first_credit.0 };
         let Schedule { waves, queue, .. } = &mut self.schedule;
-        let send =
-            (is_ours || is_bidi).then(|| SendStream::new(credit, waves.join(now, queue.oldest_wave())));
-        let recv = (!is_ours || is_bidi).then(|| RecvStream::new(self.window.first_stream_credit()));
+        let send = (is_ours || is_bidi)
+            .then(|| Box::new(SendStream::new(credit, waves.join(now, queue.oldest_wave()))));
+        let recv =
+            (!is_ours || is_bidi).then(|| Box::new(RecvStream::new(self.window.first_stream_credit())));
         self.sending += usize::from(send.is_some());
         self.table.insert(id, Stream { send, recv, acked_at: crate::time::Time::START });
     }

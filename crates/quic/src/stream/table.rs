@@ -8,11 +8,11 @@ use crate::prefetch::prefetch;
 use crate::stream_id::StreamId;
 use crate::time::Time;
 
-/// Each half is dropped once it is over, and the stream with the last.
+/// Each half is dropped once it is over, and the stream with the last. Most streams have only one for most of their lives.
 #[derive(Debug)]
 pub(super) struct Stream {
-    pub(super) send: Option<SendStream>,
-    pub(super) recv: Option<RecvStream>,
+    pub(super) send: Option<Box<SendStream>>,
+    pub(super) recv: Option<Box<RecvStream>>,
     /// When the peer last acknowledged some of it. That outlives the sending half, since the wait for an answer begins then.
     pub(super) acked_at: Time,
 }
@@ -20,7 +20,7 @@ pub(super) struct Stream {
 /// Sorted, as streams open in order. Unlike a hash table it has no worst case for the peer to aim at.
 #[derive(Debug, Default)]
 pub(super) struct Table {
-    streams: Vec<(StreamId, Box<Stream>)>,
+    streams: Vec<(StreamId, Stream)>,
     /// Where the last search ended. Most searches are for the same stream again.
     hint: Cell<usize>,
 }
@@ -31,13 +31,13 @@ impl Table {
     }
 
     pub(super) fn prefetch(&self) {
-        prefetch(&self.streams[..self.streams.len().min(64)]);
+        prefetch(&self.streams[..self.streams.len().min(32)]);
     }
 
     pub(super) fn insert(&mut self, id: StreamId, stream: Stream) {
         let at = self.find(id).unwrap_or_else(|at| at);
         self.hint.set(at);
-        self.streams.insert(at, (id, Box::new(stream)));
+        self.streams.insert(at, (id, stream));
     }
 
     /// Removes a stream if both of its halves are over, and says whether it did.
@@ -59,17 +59,17 @@ impl Table {
 
     #[inline]
     pub(super) fn send(&self, id: StreamId) -> Option<&SendStream> {
-        self.get(id)?.send.as_ref()
+        self.get(id)?.send.as_deref()
     }
 
     #[inline]
     pub(super) fn send_mut(&mut self, id: StreamId) -> Option<&mut SendStream> {
-        self.get_mut(id)?.send.as_mut()
+        self.get_mut(id)?.send.as_deref_mut()
     }
 
     #[inline]
     pub(super) fn recv_mut(&mut self, id: StreamId) -> Option<&mut RecvStream> {
-        self.get_mut(id)?.recv.as_mut()
+        self.get_mut(id)?.recv.as_deref_mut()
     }
 
     pub(super) fn shrink(&mut self) {
