@@ -192,7 +192,15 @@ fn is_the_edges_to_say(name: &[u8]) -> bool {
     }
     // CGI and its heirs spell a hyphen as an underscore. PHP does so with a dot too, and lighttpd with any sign.
     let hyphenate = |&byte: &u8| if byte.is_ascii_alphanumeric() { byte } else { b'-' };
-    if name.iter().fold(false, |any, byte| any | (hyphenate(byte) != *byte)) {
+    const IS_RESPELT: [bool; 256] = {
+        let (mut table, mut byte) = ([false; 256], 0);
+        while byte < 256 {
+            table[byte] = !(byte as u8).is_ascii_alphanumeric() && byte as u8 != b'-';
+            byte += 1;
+        }
+        table
+    };
+    if name.iter().any(|&byte| IS_RESPELT[usize::from(byte)]) {
         is_cgi_variable(name) || listed(&name.iter().map(hyphenate).collect::<Vec<_>>())
     } else {
         listed(name) && name != b"larkwire-order"

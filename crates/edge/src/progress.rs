@@ -1,5 +1,6 @@
 //! How far a request body has come, so that a time limit ends only one that has stalled.
 
+use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -120,6 +121,10 @@ pub(crate) async fn unless_stalled<F: Future>(
 ) -> Option<F::Output> {
     let now = || tokio::time::Instant::now().into_std();
     let mut future = pin!(future);
+    // Most need no wait, and so no clock and no timer.
+    if let Poll::Ready(output) = poll_fn(|cx| Poll::Ready(future.as_mut().poll(cx))).await {
+        return Some(output);
+    }
     let mut stall = Stall::new(now(), limit);
     loop {
         if let Ok(output) = tokio::time::timeout_at(stall.next_look().into(), &mut future).await {

@@ -1,14 +1,19 @@
 //! 1xx responses.
 
-use std::sync::Weak;
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+use std::task::{Context, Poll, Waker};
 
 use http::{HeaderMap, HeaderValue, Response, StatusCode};
 use larkwire_h3::StreamId;
 use larkwire_runtime::driver::Session;
 use larkwire_runtime::sickness::{SICK, TELL};
-use tokio::sync::mpsc;
+use parking_lot::Mutex;
 
 use super::ResponseHead;
+
+/// Further 1xx responses to one request are left out, since flow control does not hold them back.
+const MOST_OVER_HTTP2: usize = 8;
 
 /// A request extension that sends 1xx responses, such as 103 Early Hints. HTTP/1.1 requests have none.
 #[derive(Clone)]
@@ -17,7 +22,45 @@ pub struct Interim(Stream);
 #[derive(Clone)]
 enum Stream {
     Http3(Weak<Session>, StreamId),
-    Http2 { queue: mpsc::Sender<Response<()>>, asks_about_sickness: bool },
+    Http2 { queue: Weak<Mutex<Waiting>>, asks_about_sickness: bool },
+}
+
+/// The 1xx responses of one HTTP/2 request, on their way to its task. Nearly all requests have none.
+#[derive(Default)]
+pub(super) struct Queue(Arc<Mutex<Waiting>>);
+
+#[derive(Default)]
+struct Waiting {
+    heads: VecDeque<Response<()>>,
+    taken: usize,
+    task: Option<Waker>,
+}
+
+impl Queue {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.lock().heads.is_empty()
+    }
+
+    pub(super) fn poll_next(&self, cx: &Context<'_>) -> Poll<Response<()>> {
+        let mut waiting = self.0.lock();
+        if let Some(head) = waiting.heads.pop_front() {
+            return Poll::Ready(head);
+        }
+        waiting.task.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+        Poll::Pending
+    }
+}
+
+impl Waiting {
+    fn push(&mut self, head: Response<()>) -> bool {
+        if self.taken == MOST_OVER_HTTP2 {
+            return false;
+        }
+        self.taken += 1;
+        self.heads.push_back(head);
+        self.task.iter().for_each(Waker::wake_by_ref);
+        true
+    }
 }
 
 impl Interim {
@@ -25,8 +68,11 @@ impl Interim {
         Self(Stream::Http3(session, id))
     }
 
-    pub(super) fn http2(queue: mpsc::Sender<Response<()>>, request: &HeaderMap) -> Self {
-        Self(Stream::Http2 { queue, asks_about_sickness: request.get(SICK) == Some(&TELL) })
+    pub(super) fn http2(queue: &Queue, request: &HeaderMap) -> Self {
+        Self(Stream::Http2 {
+            queue: Arc::downgrade(&queue.0),
+            asks_about_sickness: request.get(SICK) == Some(&TELL),
+        })
     }
 
     /// Says that nothing behind the server answers, so that Larkwire's client tries a read at another edge too.
@@ -45,7 +91,7 @@ impl Interim {
     pub fn send(&self, response: Response<()>) {
         let is_sent = match &self.0 {
             _ if !response.status().is_informational() => false,
-            Stream::Http2 { queue, .. } => queue.try_send(response).is_ok(),
+            Stream::Http2 { queue, .. } => queue.upgrade().is_some_and(|queue| queue.lock().push(response)),
             Stream::Http3(session, id) => session.upgrade().is_some_and(|session| {
                 let mut head = ResponseHead::from(&response.into_parts().0);
                 session.update(|state, now| state.h3.send_response(now, *id, head.edit(), false)).is_ok()

@@ -46,6 +46,7 @@ mod request_head;
 mod responder;
 mod response_head;
 mod roster;
+mod seldom;
 mod service;
 mod sockets;
 mod software;

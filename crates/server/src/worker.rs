@@ -8,8 +8,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
-use futures_util::stream::FuturesUnordered;
-use futures_util::{FutureExt, StreamExt};
 use larkwire_h3::quic::{ConnectionHandle, Endpoint, Incoming};
 use larkwire_runtime::driver::{self, Driver, Router};
 use larkwire_runtime::net::{Datagram, Origin, Socket};
@@ -31,6 +29,7 @@ use super::handshake_queue::{Decision, HandshakeQueue};
 use super::load::ProcessorGauge;
 use super::memory::{self, Account, Holder, Level, Transport};
 use super::roster::{self, Member};
+use super::seldom::seldom;
 use super::steering::Steering;
 
 /// How much of a turn may go to handshakes before the connections already here are served again.
@@ -143,7 +142,11 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
             self.serve_until(pending()).await;
         };
         // The runtime's budget is meant for one request. A turn has limits of its own.
-        unconstrained(stopping.run_until_cancelled(life)).await;
+        tokio::select! {
+            biased;
+            () = seldom(stopping.cancelled()) => {}
+            () = unconstrained(life) => {}
+        }
     }
 
     async fn serve_until(&mut self, until: impl Future<Output = ()>) {
@@ -151,17 +154,15 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
         while let Some(mut tenure) = self.tenure.clone() {
             let is_retiring = self.farewell.is_some();
             let mut is_over = false;
-            // Its future is polled only when that itself is woken, and not at every turn.
-            let mut news = FuturesUnordered::from_iter([async {
+            let news = async {
                 tokio::select! {
                     biased;
                     () = &mut until => is_over = true,
                     _ = tenure.changed() => {}
                     () = tokio::time::sleep(FAREWELL_GAP), if is_retiring => {}
                 }
-            }]);
-            self.take_turns_until(news.next().map(drop)).await;
-            drop(news);
+            };
+            self.take_turns_until(news).await;
             if is_over {
                 return;
             }
@@ -234,7 +235,7 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Worker<S, F> {
     }
 
     async fn take_turns_until(&mut self, until: impl Future<Output = ()>) {
-        let mut until = pin!(until);
+        let mut until = pin!(seldom(until));
         poll_fn(|cx| {
             if until.as_mut().poll(cx).is_ready() {
                 return Poll::Ready(());

@@ -56,6 +56,8 @@ const SHORT_FRAME_BYTES: usize = (STREAMS * (WINDOW_BYTES / 16) * 256) as usize;
 const HARMLESS_HEAD_BYTES: usize = 4096;
 /// RFC 9113 section 6.5.2
 const FIELD_BYTES: usize = 32;
+/// RFC 7541 appendix B
+const LONGEST_CODE_BYTES: usize = 4;
 /// How long a request that was given up may stay unacknowledged, and how often that is looked at.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
 const ACK_LOOK: Duration = Duration::from_millis(5);
@@ -464,8 +466,12 @@ async fn upload(mut stream: SendStream<Bytes>, body: Body) -> Result<Uploaded, B
 pub(super) fn is_large(head: &Head) -> bool {
     let host = head.uri.authority().map_or("", |host| host.as_str());
     let pseudo = [head.method.as_str().as_bytes(), host.as_bytes(), head.backend_target()];
-    let sizes = head.fields().map(|(name, value)| FIELD_BYTES + coded_size(name) + coded_size(value));
-    sizes.sum::<usize>() + pseudo.map(coded_size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
+    let is_large_by = |size: fn(&[u8]) -> usize| {
+        let sizes = head.fields().map(|(name, value)| FIELD_BYTES + size(name) + size(value));
+        sizes.sum::<usize>() + pseudo.map(size).iter().sum::<usize>() > HARMLESS_HEAD_BYTES
+    };
+    // Most heads are small whatever their bytes.
+    is_large_by(|text| LONGEST_CODE_BYTES * text.len()) && is_large_by(coded_size)
 }
 
 /// The same for trailers.
@@ -483,7 +489,7 @@ fn coded_size(text: &[u8]) -> usize {
         // These may be percent-encoded first.
         b'"' | b'<' | b'>' | b'`' | b'\\' => 3,
         b'!'..=b'~' => 2,
-        _ => 4,
+        _ => LONGEST_CODE_BYTES,
     };
     text.iter().map(size).sum()
 }

@@ -101,8 +101,10 @@ fn start_with(
     (Reader { shared, remaining: length }, async move {
         let Feeding(shared) = &feeding;
         poll_fn(|cx| shared.lock().gather(cx)).await;
-        let mut discarded = 0;
-        let _ = timeout(DISCARD_TIME, poll_fn(|cx| shared.lock().discard(cx, &mut discarded))).await;
+        if shared.lock().end.is_none() {
+            let mut discarded = 0;
+            let _ = timeout(DISCARD_TIME, poll_fn(|cx| shared.lock().discard(cx, &mut discarded))).await;
+        }
         drop(feeding);
     })
 }

@@ -40,6 +40,7 @@ const TOO_MUCH_CREDIT: [[u8; 13]; 2] = [[0, 0, 4, WINDOW_UPDATE, 0, 0, 0, 0, 0, 
 /// More streams than a connection can have open. A peer that is owed credit on so many is left to h2.
 const MAX_OWED_STREAMS: usize = 1024;
 const FIELD_OVERHEAD: usize = 32;
+const USUAL_SECTION_BYTES: usize = 2048;
 /// The field of a request whose own head was past the limit, which the server must refuse. h2 would answer that
 /// by itself, with no verdict.
 pub const TOO_LARGE: &str = "larkwire-head-too-large";
@@ -261,7 +262,8 @@ impl<O: Observer> Sections<O> {
     fn spell_out(&mut self, id: u32, block: &[u8]) -> Option<Vec<u8>> {
         let is_head = self.observer.opens(id);
         let (escape, mut fields) = (self.escape.filter(|_| is_head), 0);
-        let (mut literals, mut room, mut raw_target) = (Vec::new(), Some(self.section_limit), None);
+        let mut literals = Vec::with_capacity(USUAL_SECTION_BYTES);
+        let (mut room, mut raw_target) = (Some(self.section_limit), None);
         let mut put = |name: &[u8], value: &[u8], never_indexed| {
             let Some(left) = room else { return false };
             fields += 1;

@@ -119,8 +119,12 @@ where
         // Credit is claimed only for data in hand, or a quiet stream would keep it from the others.
         while !data.is_empty() {
             // A reset empties the stream's queue.
-            let place = unless_stalled(stall, &progress, places.clone().acquire_owned()).await;
-            let place = place.ok_or(STALLED)??;
+            let place = match places.clone().try_acquire_owned() {
+                Ok(place) => place,
+                Err(_) => unless_stalled(stall, &progress, places.clone().acquire_owned())
+                    .await
+                    .ok_or(STALLED)??,
+            };
             stream.reserve_capacity(data.len());
             while stream.capacity() == 0 {
                 let is_queued = places.available_permits() + 1 < QUEUED_FRAMES;

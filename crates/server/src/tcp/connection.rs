@@ -18,7 +18,7 @@ use http_body_util::{Either, Full};
 use larkwire_h3::{Config, Profile, Timeouts};
 use larkwire_runtime::shedding::GUESS;
 use larkwire_runtime::{Body, BoxError, driver, order, own_answers, semantics};
-use tokio::time::{sleep_until, timeout};
+use tokio::time::sleep_until;
 use tower_service::Service;
 
 use super::front::Front;
@@ -32,6 +32,7 @@ use crate::handover::tenure::{Retirement, Tenure};
 use crate::memory::Hold;
 use crate::request_head::Arrived;
 use crate::roster::Member;
+use crate::seldom::seldom;
 use crate::{Allowance, Peer, Software, heads};
 
 /// What a running request is taken to hold in hyper or h2 and in the service, and for each of its fields.
@@ -39,6 +40,8 @@ const REQUEST_BYTES: usize = 48 * 1024;
 const FIELD_BYTES: usize = 256;
 /// A field is held as it was read, as it was parsed, and as a proxy passes it on.
 const FIELD_COPIES: usize = 3;
+/// A host's name and a port.
+const LONGEST_AUTHORITY: usize = 260;
 
 pub(super) type ResponseBody<B> = Either<Running<B>, Full<Bytes>>;
 
@@ -48,6 +51,8 @@ pub(super) struct TcpConnection<S> {
     peer: Peer,
     software: Software,
     quota: RefCell<Quota>,
+    /// The authority that the last request named, and its `alt-svc`.
+    last_offer: RefCell<Option<(Box<[u8]>, HeaderValue)>>,
     pub(super) member: Arc<Member>,
     pub(super) limits: Rc<Limits>,
 }
@@ -105,7 +110,7 @@ impl<S> TcpConnection<S> {
         limits: Rc<Limits>,
     ) -> Self {
         let quota = RefCell::new(Quota::new(member.account.clone(), driver::now()));
-        Self { front, config, peer, software, quota, member, limits }
+        Self { front, config, peer, software, quota, last_offer: RefCell::default(), member, limits }
     }
 
     /// `None` if the server is too busy. Up to `window` bytes of the request's body may arrive unread.
@@ -144,7 +149,7 @@ impl<S> TcpConnection<S> {
     where
         S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     {
-        let alt_svc = alt_svc(&request);
+        let alt_svc = self.alt_svc(&request);
         request.extensions_mut().insert(Arrived(driver::now()));
         let mut response = if order::asks_for_time(&request) {
             own_answers::time().map(|()| Either::Right(Full::default()))
@@ -198,8 +203,26 @@ impl<S> TcpConnection<S> {
     /// Tells the client that its request was not processed.
     pub(super) fn refusal(&self, request: &Request<Body>) -> Response<Bytes> {
         let mut response = own_answers::busy();
-        response.headers_mut().insert(header::ALT_SVC, alt_svc(request));
+        response.headers_mut().insert(header::ALT_SVC, self.alt_svc(request));
         response
+    }
+
+    /// Offers HTTP/3 on the port that the client used, which behind a port mapping is not the server's own.
+    fn alt_svc(&self, request: &Request<Body>) -> HeaderValue {
+        let named = match request.uri().authority() {
+            Some(authority) => authority.as_str().as_bytes(),
+            None => request.headers().get(header::HOST).map_or(&[][..], HeaderValue::as_bytes),
+        };
+        let mut last = self.last_offer.borrow_mut();
+        if let Some((authority, offer)) = &*last
+            && **authority == *named
+        {
+            return offer.clone();
+        }
+        let port = Authority::try_from(named).ok().and_then(|authority| authority.port_u16()).unwrap_or(443);
+        let offer = HeaderValue::try_from(format!("h3=\":{port}\"; ma=86400")).expect("a port is digits");
+        *last = (named.len() <= LONGEST_AUTHORITY).then(|| (named.into(), offer.clone()));
+        offer
     }
 
     /// Counts a request that the client cancelled before its answer.
@@ -245,26 +268,14 @@ impl<S> TcpConnection<S> {
     }
 
     /// Returns once no request has run for `limit`, from now on. That also bounds a head that trickles in.
-    pub(super) async fn idle_for(&self, limit: Duration) {
-        let mut activity = self.member.activity.subscribe();
-        while activity.wait_for(|activity| activity.running == 0).await.is_ok()
-            && timeout(limit, activity.changed()).await.is_ok()
-        {}
+    pub(super) fn idle_for(&self, limit: Duration) -> impl Future<Output = ()> {
+        seldom(self.member.idle_for(limit))
     }
 }
 
 /// What a head or trailers are charged, which have so many fields and bytes.
 pub(super) fn section_cost(fields: usize, bytes: usize) -> usize {
     fields * FIELD_BYTES + bytes * FIELD_COPIES
-}
-
-/// Offers HTTP/3 on the port that the client used, which behind a port mapping is not the server's own.
-fn alt_svc(request: &Request<Body>) -> HeaderValue {
-    let host = || Authority::try_from(request.headers().get(header::HOST)?.as_bytes()).ok();
-    match request.uri().authority().map_or_else(|| host()?.port_u16(), Authority::port_u16) {
-        None => HeaderValue::from_static("h3=\":443\"; ma=86400"),
-        Some(port) => HeaderValue::try_from(format!("h3=\":{port}\"; ma=86400")).expect("a port is digits"),
-    }
 }
 
 impl<B: http_body::Body<Error: Into<BoxError>>> http_body::Body for Running<B> {

@@ -33,6 +33,7 @@ use super::trailers::{self, Trailed};
 use super::{BUFFER_BYTES, Stream};
 use crate::Upgrade;
 use crate::handover::tenure::Retirement;
+use crate::seldom::seldom;
 
 /// Only a response can tell a client of a drain. So one that is sending a request after another has time for the next.
 const NEXT_REQUEST: Duration = Duration::from_secs(1);
@@ -70,8 +71,7 @@ where
         client.dismissed_at(Retirement::last_call).await;
         if position.heads.get() == 0 {
             // A client connects in order to send a request.
-            let mut activity = client.member.activity.subscribe();
-            _ = timeout(client.config.handshake_limit, activity.changed()).await;
+            _ = timeout(client.config.handshake_limit, client.member.first_request.notified()).await;
         }
         client.idle_for(NEXT_REQUEST).await;
         while position.is_in_head.get() {
@@ -82,7 +82,7 @@ where
         biased;
         result = &mut connection => result.map(|()| false),
         () = client.idle_for(client.config.quic.idle_timeout) => Ok(true),
-        () = drained => Ok(true),
+        () = seldom(drained) => Ok(true),
     };
     if let Some(status) = position.own_answer.get() {
         client.count_unreadable(status);

@@ -19,7 +19,7 @@ use larkwire_runtime::http2::{mark_never_indexed, receive};
 use larkwire_runtime::rewritten::{Rewritten, STEPS_PER_TURN};
 use larkwire_runtime::semantics;
 use larkwire_runtime::{Body, BoxError, message, own_answers};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tower_service::Service;
@@ -29,14 +29,14 @@ use super::rewrite;
 use super::streams::Streams;
 use super::{BUFFER_BYTES, Stream};
 use crate::Interim;
+use crate::interim::Queue;
+use crate::seldom::seldom;
 
 const STREAMS: u32 = 256;
 /// A stream's first window. It is charged when a request with a body is admitted.
 const STREAM_WINDOW_BYTES: u32 = 96 * 1024;
 /// h2 charges up to 256 bytes for each short frame, until its stream gathers it within a few turns.
 const SHORT_FRAME_BYTES: usize = 32 * STEPS_PER_TURN * 256;
-/// Further 1xx responses to one request are left out, since flow control does not hold them back.
-const MAX_INTERIM: usize = 8;
 /// Only the connection's end is sure to free [abandoned](Streams::abandoned) streams. After so many the client is asked
 /// to use a new one...
 const ABANDONED_TO_RENEW: usize = 1024;
@@ -71,7 +71,8 @@ where
     // Requests come with the preface, so a drain must wait for it too.
     let mut connection = timeout(client.config.quic.idle_timeout, handshake).await??;
     client.limits.linger.set(Some(client.config.silence_limit));
-    let (mut draining, mut closing) = (pin!(client.dismissed()), pin!(client.member.closing.cancelled()));
+    let mut draining = pin!(seldom(client.dismissed()));
+    let mut closing = pin!(seldom(client.member.closing.cancelled()));
     let mut idle = pin!(client.idle_for(client.config.quic.idle_timeout));
     let mut unheeded = pin!(client.idle_for(client.config.handshake_limit));
     let (mut is_draining, mut is_announced, mut is_final, mut tasks) = (false, false, false, JoinSet::new());
@@ -171,7 +172,8 @@ fn start<S, B>(
         streams.begin_upload(id, admission.is_interactive());
     }
     let (client, streams) = (client.clone(), streams.clone());
-    tasks.spawn_local(async move {
+    // The runtime would copy the future several times.
+    tasks.spawn_local(Box::pin(async move {
         let answer = async {
             if let Err(error) =
                 answer(&client, &streams, request, admission.clone(), &mut respond, gone).await
@@ -190,7 +192,7 @@ fn start<S, B>(
         // An upload may outlast its response.
         tokio::join!(biased; receive, answer);
         streams.end_upload(id);
-    });
+    }));
 }
 
 /// Returns once the last frame of the response has left h2.
@@ -206,13 +208,13 @@ where
     S: Service<Request<Body>, Response = Response<B>, Error: Into<BoxError>> + Clone,
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
-    let (queue, mut interim) = mpsc::channel(MAX_INTERIM);
-    let sender = Interim::http2(queue, request.headers());
+    let interim = Queue::default();
+    let sender = Interim::http2(&interim, request.headers());
     request.extensions_mut().insert(sender);
     let (id, is_head) = (respond.stream_id().as_u32(), request.method() == Method::HEAD);
-    let (mut answer, mut interim_sent) = (pin!(client.answer(request, Some(admission))), 0);
+    let mut answer = pin!(client.answer(request, Some(admission)));
     let mut response = None;
-    while response.is_none() || !interim.is_empty() && interim_sent < MAX_INTERIM {
+    while response.is_none() || !interim.is_empty() {
         // Cancellation is checked first, so a request that was reset on arrival never reaches the service.
         tokio::select! {
             biased;
@@ -220,8 +222,7 @@ where
                 client.on_cancel();
                 return Ok(());
             }
-            Some(head) = interim.recv(), if interim_sent < MAX_INTERIM => {
-                interim_sent += 1;
+            head = poll_fn(|cx| interim.poll_next(cx)) => {
                 streams.on_answer(id);
                 respond.send_informational(head)?;
             }

@@ -35,6 +35,7 @@ pub(super) use self::front::Front;
 use self::socket::Socket;
 use super::handover::tenure::Tenure;
 use super::roster::{Member, Roster};
+use super::seldom::seldom;
 use super::{Peer, Protocol, Software, proxy_protocol};
 use larkwire_runtime::naming::{DIRECT_H2, release_in};
 use larkwire_runtime::{Body, BoxError};
@@ -104,7 +105,7 @@ where
         let mut serving = pin!(self.serve(stream, addr, member.clone()));
         let served = tokio::select! {
             biased;
-            () = member.closing.cancelled() => match member.has_debts() {
+            () = seldom(member.closing.cancelled()) => match member.has_debts() {
                 true => timeout(LAST_WORD_TIME, serving).await.ok(),
                 // It has one more turn, to say that it closes.
                 false => serving.now_or_never(),
