@@ -17,6 +17,9 @@ const LARGEST_BYTES: usize = 4096;
 const CLASSES: usize = Class::of_size(LARGEST_BYTES).0 + 1;
 /// How many blocks of each class are kept. One more pushes out the oldest.
 const DEPTH: usize = 16;
+/// A zeroed block of this size is not written to.
+#[cfg(target_os = "linux")]
+const UNTOUCHED_BYTES: usize = 1 << 20;
 
 /// mimalloc, behind a cache on each thread that has [opened](open) one.
 pub(super) struct Cached;
@@ -83,6 +86,11 @@ unsafe impl GlobalAlloc for Cached {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        #[cfg(target_os = "linux")]
+        if layout.size() >= UNTOUCHED_BYTES {
+            // SAFETY: the layout is not empty, and the new block has its size.
+            return unsafe { zero_by_dropping_pages(MiMalloc.alloc(layout), layout.size()) };
+        }
         // SAFETY: as above.
         unsafe { MiMalloc.alloc_zeroed(Class::of(layout).map_or(layout, Class::layout)) }
     }
@@ -116,6 +124,32 @@ unsafe impl GlobalAlloc for Cached {
             }
         }
     }
+}
+
+/// Zeroes `block` so that it takes memory only where it is later written, as a worker's receive buffer seldom is.
+///
+/// # Safety
+///
+/// `block` is null, or the caller's alone for `size` bytes, of which there are at least [`UNTOUCHED_BYTES`].
+#[cfg(target_os = "linux")]
+unsafe fn zero_by_dropping_pages(block: *mut u8, size: usize) -> *mut u8 {
+    const LARGEST_PAGE_BYTES: usize = 64 * 1024;
+    if block.is_null() {
+        return block;
+    }
+    let head = block.addr().next_multiple_of(LARGEST_PAGE_BYTES) - block.addr();
+    let pages = (size - head) / LARGEST_PAGE_BYTES * LARGEST_PAGE_BYTES;
+    // SAFETY: all three parts lie in the block. mimalloc's memory is private and anonymous, so pages that are dropped
+    // read as zeros.
+    unsafe {
+        if nix::libc::madvise(block.add(head).cast(), pages, nix::libc::MADV_DONTNEED) == 0 {
+            block.write_bytes(0, head);
+            block.add(head + pages).write_bytes(0, size - head - pages);
+        } else {
+            block.write_bytes(0, size);
+        }
+    }
+    block
 }
 
 impl Cache {
@@ -190,6 +224,14 @@ mod tests {
         drop(cache);
         drop(std::hint::black_box(vec![1_u8; 100]));
         assert!(CACHE.with(|cache| cache.rings.iter().flatten().all(|block| block.get().is_null())));
+    }
+
+    #[test]
+    fn a_large_zeroed_block_has_only_zeros_where_another_has_been() {
+        for size in (0..40).map(|step| (1 << 20) - 3 + step * 20_011) {
+            drop(std::hint::black_box(vec![1_u8; size]));
+            assert!(std::hint::black_box(vec![0_u8; size]).iter().all(|&byte| byte == 0), "{size}");
+        }
     }
 
     /// These tests run on this allocator, so vectors exercise it.
