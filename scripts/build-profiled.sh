@@ -2,7 +2,7 @@
 # Builds the program to deploy, target/profiled/release/larkwire, with profile-guided optimisation.
 # It builds once with counters, runs phones through that edge for about a minute, and builds again.
 #
-# It needs openssl, and an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or one on the PATH.
+# It needs openssl, curl, and an llvm-profdata of rustc's LLVM version: `rustup component add llvm-tools`, or one on the PATH.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 PATH=$(rustc --print target-libdir)/../bin:$PATH
@@ -37,6 +37,13 @@ LLVM_PROFILE_FILE=$work/edge.profraw serve edge --backend "http://$address" --wo
 # One app of three has its tiles cached. The held-out apps stay unseen.
 for load in "--kind trips --apps tuning --seconds 25 --link city" "--seconds 8 --link city" "--seconds 3 --standard"; do
     $larkwire fleet --edge "$address" --ca "$work/cert.pem" --server-name edge.test --phones 200 --cold $load
+done
+# Code that never ran would be built for size.
+for protocol in --http2 --http1.1; do
+    for request in "" "--data 52.5,13.4"; do
+        curl --silent --fail --noproxy '*' --cacert "$work/cert.pem" --connect-to "edge.test:443:$address" \
+            $protocol $request "https://edge.test/bytes/{400,900,25000}?[1-500]" >/dev/null
+    done
 done
 # Each process writes its profile as it exits.
 jobs -p | xargs kill

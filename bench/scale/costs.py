@@ -11,7 +11,7 @@ from pathlib import Path
 
 from cpus import Cpus
 from rig import PROXIES, WARM_UP_S, Phones, Report, Rig, Site, link_flags
-from table import lost, row
+from table import lost, row, waits
 
 # The classes in each kind of traffic, and a factor for the number of phones. Small requests alone leave a worker
 # nearly idle, so that waking up dominates them. `small-busy` has enough phones to keep it at work.
@@ -67,7 +67,8 @@ def cpu(rig: Rig, args: Namespace) -> None:
         micros = [s * 1e6 / max(1, it["requests"] - lost(it)) for s, it in zip(used, reports, strict=True)]
         ratio = f"={micros[0] / min(micros[1:]):.2f}" if len(micros) > 1 else ""
         failures = f" ({'/'.join(str(lost(it)) for it in reports)} failed)" if any(map(lost, reports)) else ""
-        return "/".join(f"{each:.0f}" for each in micros) + ratio + failures
+        small = " ".join(waits(it, "interactive") for it in reports if it["interactive_ms"]["count"])
+        return "/".join(f"{each:.0f}" for each in micros) + ratio + failures + (f"; small {small}" if small else "")
 
     links = args.links or ["none", "city"]
     trials = [Trial(*each) for each in itertools.product(args.requests, args.clients, links)]
@@ -82,16 +83,37 @@ def cpu(rig: Rig, args: Namespace) -> None:
         workload.unlink()
 
 
+def newcomers(rig: Rig, args: Namespace) -> None:
+    """CPU on one worker for a new phone's handshake and one short read, with 500 of them a second on `city`."""
+    proxies, count = args.proxies or ["edge", *rig.builds, "nginx"], args.phones or 4000
+    workload = rig.new_file("jsonl")
+    workload.write_text("".join(f"{json.dumps(short_read(phone, 2 * phone, 600))}\n" for phone in range(count)))
+    row("link", "proxy", "µs a newcomer", "failed", "wait")
+    for link in args.links or ["city"]:
+        own, rest = rig.cpus.set_aside(len(proxies))
+        with contextlib.ExitStack() as running:
+            sites = [Site(rig, running, proxy, 1, own, rest, rig.long_chain) for proxy in proxies]
+            groups = [site.fleet("--workload", workload, "--cold", *link_flags(link)) for site in sites]
+            used = swap_cores(sites, own, groups)
+            reports = [group.report() for group in groups]
+        for proxy, cpu_s, report in zip(proxies, used, reports, strict=True):
+            row(link, proxy, f"{cpu_s * 1e6 / count:.0f}", lost(report), waits(report, "other"))
+
+
+def short_read(phone: int, at_ms: int, length: int) -> Report:
+    """A line of a workload."""
+    request: Report = {"phone": phone, "at_ms": at_ms, "method": "GET", "path": f"/bytes/{length}", "headers": []}
+    return request | {"class": "other", "request_bytes": 0, "response_bytes": length}
+
+
 def memory(rig: Rig, args: Namespace) -> None:
     """Growth of resident size for each of 2,000 phones on `city`: connected, at its peak, and after 15 s of rest."""
     count, seconds, rest = args.phones or 2000, args.seconds or 12, 15
     workload = rig.workload(count, seconds, ".*")
     with workload.open("a") as file:
         # One last request keeps each phone connected through its rest.
-        last: Report = {"at_ms": (seconds + rest + 1) * 1000, "method": "GET", "path": "/bytes/1", "headers": []}
-        last |= {"class": "other", "request_bytes": 0, "response_bytes": 1}
         for phone in range(count):
-            print(json.dumps({"phone": phone, **last}), file=file)
+            print(json.dumps(short_read(phone, (seconds + rest + 1) * 1000, 1)), file=file)
 
     def growth(cpus: Cpus, trial: tuple[str, str]) -> tuple[int, int, int, int]:
         link, proxy = trial

@@ -10,7 +10,7 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from costs import TRAFFIC, cpu, memory
+from costs import TRAFFIC, cpu, memory, newcomers
 from crowds import churn, cold, crowd, storm
 from peaks import overload, scaling
 from rig import CACHING, Rig
@@ -37,7 +37,7 @@ def targets(rig: Rig, args: argparse.Namespace) -> None:
 
 SCENARIOS: dict[str, Scenario] = {
     scenario.__name__: scenario
-    for scenario in (targets, cache, trips, cpu, memory, crowd, scaling, overload, storm, cold, churn)
+    for scenario in (targets, cache, trips, cpu, newcomers, memory, crowd, scaling, overload, storm, cold, churn)
 }
 
 
@@ -72,6 +72,8 @@ def main() -> None:
     parser.add_argument("--proxies", nargs="+", help=f"edge, nginx, haproxy or a build; all but haproxy take {CACHING}")
     parser.add_argument("--cache-mib", type=int, default=256, help="the size of each proxy's cache")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000), help="of whole trips")
+    parser.add_argument("--apps", default="rides", help="those of cache, as in fleet. Only rides has its tiles cached")
+    parser.add_argument("--tile-percent", type=int, default=100, help="scales their tiles")
     for flag, choices in {
         "--requests": list(TRAFFIC),
         "--clients": ["larkwire", "stock"],

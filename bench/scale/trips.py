@@ -27,7 +27,8 @@ def cache(rig: Rig, args: Namespace) -> None:
             sites = [Site(rig, running, kind, 1, own, rest, rig.long_chain) for kind in proxies]
             # One seed gives every proxy the same requests.
             flags = ["--phones", args.phones or 300, "--seed", args.seed, *link_flags(link)]
-            groups = [start_trips(site, seconds, *flags) for site in sites]
+            flags += ["--kind", "trips", "--apps", args.apps, "--tile-percent", args.tile_percent]
+            groups = [site.fleet("--seconds", SETTLE_S + seconds + 1, *flags) for site in sites]
             groups[0].wait_until(SETTLE_S)
             used = swap_cores(sites, own, groups, seconds)
             reports = [group.report() for group in groups]
@@ -50,7 +51,8 @@ def trips(rig: Rig, args: Namespace) -> None:
             site = Site(rig, running, kind, workers, *rig.cpus.set_aside(workers), rig.long_chain)
             threads = args.threads or max(1, len(site.rest) - workers // 2)
             flags = ["--threads", threads, "--sockets", SOCKETS_A_THREAD * threads, "--seed", args.seed]
-            phones = start_trips(site, seconds, "--phones", count, "--link", "city", *flags)
+            flags += ["--phones", count, "--link", "city"]
+            phones = site.fleet(*TRIPS, "--seconds", SETTLE_S + seconds + 1, *flags)
             parts: list[Server | Phones] = [site.proxy, phones, site.backend]
             phones.wait_until(SETTLE_S)
             before = [part.sample() for part in parts]
@@ -58,10 +60,6 @@ def trips(rig: Rig, args: Namespace) -> None:
             cores = [part.sample().cores_since(start) for part, start in zip(parts, before, strict=True)]
             report = phones.report()
         row(kind, count, "/".join(f"{each:.2f}" for each in cores), round(count / cores[0]), *outcome(report))
-
-
-def start_trips(site: Site, seconds: int, *flags: object) -> Phones:
-    return site.fleet(*TRIPS, "--seconds", SETTLE_S + seconds + 1, *flags)
 
 
 def answers(report: Report, seconds: int) -> int:
