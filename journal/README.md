@@ -100,6 +100,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [cost-of-whole-trips](cost-of-whole-trips.md) | What do whole trips cost an edge, and why is half of nginx out of reach so far? |
 | [short-way](short-way.md) | How is a read answered with no task or `HeaderMap`, and what does that save? |
 | [long-bursts](long-bursts.md) | When may packets leave in long bursts? |
+| [a-beat-by-distance](a-beat-by-distance.md) | How seldom can a worker wake before a phone notices, and what else was left to save? |
 | [cost-of-waking](cost-of-waking.md) | What does an edge's CPU go on, and why does the cache save little? |
 | [stalled-transfers](stalled-transfers.md) | How do rides pass transfers that have stalled? |
 | [memory-account](memory-account.md) | How is the budget kept with nothing reserved? |

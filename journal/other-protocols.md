@@ -12,7 +12,7 @@
 
 The changes ran in one build, and each row's gain is that of the cases which only it touches.
 
-**Measured, and not yet in the product.** An HTTP/2 backend's window grows only if it is read within two round trips, and to a near backend a busy worker's own beat is longer than that. So the window stays at 32 KiB. Beside 150 phones, a download of 8 MB over HTTP/3 took 565 to 599 ms in ten runs. With the round trip taken as at least 5 ms ([the patch](studies/near-backend-window.patch)) it took 89 to 144 ms. That is probably also the slow row `h3 h2c GET large` below. The limit is about 110 Mbit/s for one download, and the patch has not been through the tests of stalled responses' memory or the simulation.
+**A near HTTP/2 backend.** An HTTP/2 backend's window grows only if it is read within two round trips, and to a near backend a busy worker's own beat is longer than that. So the window stays at 32 KiB. Beside 150 phones, a download of 8 MB over HTTP/3 took 565 to 599 ms in ten runs. With the round trip taken as at least 5 ms it took 89 to 144 ms. That is probably also the slow row `h3 h2c GET large` below. The edge now takes it as at least 6 ms, which is [the longest beat](a-beat-by-distance.md).
 
 **Wrong guesses.**
 
