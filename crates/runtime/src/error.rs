@@ -103,7 +103,7 @@ impl Error {
     }
 
     /// The status with which the last attempt was refused, such as 401 for a payment that needs a fresh token.
-    /// It says nothing of earlier attempts.
+    /// If the deadline has cut that attempt short, it is the status of the one before.
     pub fn status(&self) -> Option<StatusCode> {
         self.status
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use http::Response;
 use larkwire::payment::{Drawn, KEY, QUERY, REASON, STAMP, Stamp, VERDICT, Verdict};
-use larkwire::{Body, Outcome};
+use larkwire::{Body, ErrorKind, Outcome, Timeouts};
 use tokio::time::Instant;
 
 use crate::world::{Visit, World, address, get, ok, pass, post, slowly, stamp, trickle, unkeyed_post};
@@ -60,6 +60,21 @@ async fn so_does_the_question_for_a_stamp() {
         }
         assert_eq!(phone.fetch(payment).await.unwrap().unwrap(), "ok");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_payment_has_its_status_although_its_deadline_falls_in_a_later_attempt() {
+    let world = World::new(1, async |visit: Visit, _| {
+        if visit.earlier > 0 {
+            pass(60_000).await;
+        }
+        refusal(503, Verdict::Unavailable, "ledger_down")
+    });
+    let mut payment = post();
+    payment.extensions_mut().insert(Timeouts { head: Duration::from_secs(8), ..Timeouts::default() });
+    let error = world.phone().client.send(payment).await.unwrap_err();
+    assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::Timeout));
+    assert_eq!((error.status().map(u16::from), world.seen().len()), (Some(503), 2));
 }
 
 #[tokio::test(start_paused = true)]

@@ -92,7 +92,12 @@ impl Attempts {
         if let Action::Wait(Wait::Pause(pause)) = action {
             tracing::debug!(%error, pause = ?pause.until.duration_since(Instant::now()), "sending a request again");
         }
-        self.error = Some(error);
+        // The deadline falls in a pause or in an attempt by chance, so that must not decide whether the app sees the status.
+        let is_late = error.kind() == ErrorKind::Timeout || Instant::now() >= self.machine.deadline();
+        self.error = Some(match self.error.as_ref().and_then(Error::status) {
+            Some(status) if is_late && error.status().is_none() => error.with_status(status),
+            _ => error,
+        });
         action
     }
 
