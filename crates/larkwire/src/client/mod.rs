@@ -120,13 +120,18 @@ impl Client {
     /// run, unless it is [`SafeToRunLate`]. Only the app makes it a payment: see [`Keyed`].
     /// Dropping the future or the response's body cancels the request.
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
-        let mut request = request.map(Into::into);
+        // An app's future holds this one, and is copied whole at each move and spawn.
+        Box::pin(self.run(request.map(Into::into))).await
+    }
+
+    async fn run(&self, mut request: Request<Body>) -> Result<Response<Body>, Error> {
         let log = Log::new(request.method(), request.uri());
         if let Some(recorder) = request.extensions_mut().remove::<Recorder>() {
             recorder.follow(&log);
         }
         let closer = Closer::new(log.clone(), self.routes.context().readers.clone());
-        closer.follow(match Call::new(&self.routes, request, log).await {
+        let call = Call::new(&self.routes, request, log).await;
+        closer.follow(match call {
             Ok(call) => download::fetch(call).await,
             Err(error) => Err(error),
         })
@@ -163,7 +168,7 @@ impl Client {
             return Ok(prepared.handle().clone());
         }
         let key = request.headers().get(payment::KEY).cloned();
-        let prepared = Call::for_handle(&self.routes, request)?.prepare(key).await?;
+        let prepared = Box::pin(Call::for_handle(&self.routes, request)?.prepare(key)).await?;
         let handle = prepared.handle().clone();
         request.extensions_mut().insert(prepared);
         Ok(handle)

@@ -13,8 +13,9 @@ mod proxy;
 mod reach;
 #[cfg(target_os = "linux")]
 mod retransmissions;
-mod successes;
 #[cfg(unix)]
+mod sizes;
+mod successes;
 mod suspension;
 mod trust;
 mod uploads;

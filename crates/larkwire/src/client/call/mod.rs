@@ -71,7 +71,7 @@ pub(super) struct Call {
 type Step = Result<Action, Finish>;
 
 impl Call {
-    pub(super) async fn new(routes: &Routes, request: Request<Body>, log: Log) -> Result<Self, Error> {
+    pub(super) async fn new(routes: &Routes, request: Request<Body>, log: Log) -> Result<Box<Self>, Error> {
         let (mut head, body) = request.into_parts();
         let options = Options::take(&mut head);
         let prepared = options.prepared.clone();
@@ -112,7 +112,8 @@ impl Call {
             !body.is_end_stream() && body.size_hint().upper().is_none_or(|bytes| bytes > LONG_BODY_BYTES);
         request.body = Upload::new(body, request.options.replay_limit);
         let kind = Self::kind_of(&request);
-        let mut call = Self { write, ..Self::of(request, kind) };
+        let mut call = Box::new(Self::of(request, kind));
+        call.write = write;
         if is_long && kind != (Kind::Write { may_run_late: false }) {
             call.long_upload = Some(call.request.options.controls.progress.get_or_insert_default().clone());
         }
@@ -440,6 +441,7 @@ impl Call {
 
     fn deliver(&mut self, delivery: Delivery) -> Reply {
         let (mut response, link) = self.attempts.reply.take().expect("what is delivered has been kept");
+        self.attempts.error = None;
         self.request.keep_detour(&link);
         if let Some(prepared) = &self.request.options.prepared
             && delivery.leaves_handle_unused

@@ -40,9 +40,10 @@ const ADVANCE_BYTES: u64 = 64 * 1024;
 const REFUSAL_PAUSES: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(8)];
 
 type Next = Option<Result<Frame<Bytes>, Error>>;
+type Refetched = (Box<Call>, Result<Reply, Error>);
 
 /// Runs `call` to its response.
-pub(super) async fn fetch(call: Call) -> Result<Response<Body>, Error> {
+pub(super) async fn fetch(call: Box<Call>) -> Result<Response<Body>, Error> {
     let Some((latest, departure)) = call.latest() else { return fetch_now(call).await };
     let deadline = call.deadline();
     let meanwhile = keep_a_link(call.route().clone(), deadline);
@@ -57,7 +58,7 @@ async fn keep_a_link(route: Arc<Route>, deadline: Instant) -> Infallible {
     }
 }
 
-async fn fetch_now(mut call: Call) -> Result<Response<Body>, Error> {
+async fn fetch_now(mut call: Box<Call>) -> Result<Response<Body>, Error> {
     let answer = call.run().await?;
     // A server with a ledger takes a payment whole, and no close cancels it there.
     let meets_ledger = call.handle().and_then(Handle::stamp).is_some();
@@ -81,7 +82,7 @@ async fn fetch_now(mut call: Call) -> Result<Response<Body>, Error> {
     Ok(response)
 }
 
-fn outliving(call: Call, (response, link): Reply) -> Response<Body> {
+fn outliving(call: Box<Call>, (response, link): Reply) -> Response<Body> {
     if response.body().is_end_stream() {
         return response;
     }
@@ -116,8 +117,8 @@ struct Download {
     handle: Option<Handle>,
     stall_limit: Duration,
     /// `None` while `refetch` has it, and once nothing more can be fetched.
-    call: Option<Call>,
-    refetch: Option<BoxFuture<'static, (Call, Result<Reply, Error>)>>,
+    call: Option<Box<Call>>,
+    refetch: Option<BoxFuture<'static, Refetched>>,
     /// How much the app had read when the last further fetch began.
     refetched_at: Option<u64>,
     /// Another fetch has been of no use, so suspicion alone starts no more.
@@ -131,7 +132,7 @@ struct Download {
 
 enum Event {
     Read(Read),
-    Refetched(Box<(Call, Result<Reply, Error>)>),
+    Refetched(Box<Refetched>),
     Suspected(Link),
 }
 
@@ -207,7 +208,9 @@ impl Download {
     async fn event(&mut self, stalled_at: Instant) -> Result<Event, Error> {
         let Self { sources, is_event_stream, call, refetch, refetched_at, has_failed_once, .. } = self;
         let is_watched = *is_event_stream
-            || (sources.takes_more() && !*has_failed_once && call.as_ref().is_some_and(Call::may_duplicate));
+            || (sources.takes_more()
+                && !*has_failed_once
+                && call.as_deref().is_some_and(Call::may_duplicate));
         let watched = sources.link().filter(|_| is_watched).cloned();
         let suspicion = async {
             let Some(link) = watched else { return pending().await };
