@@ -36,6 +36,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |
 | [long-streams](long-streams.md) | When is a stream a series of messages? |
 | [repair](repair.md) | What is sent again before it is known to be lost? |
+| [lone-pushes](lone-pushes.md) | What does a link's first loss cost a small message? |
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |
 | [unread-responses](unread-responses.md) | Can a response have credit that unread ones cannot hold? |
 | [two-round-trips](two-round-trips.md) | How does a launch get past the amplification limit? |

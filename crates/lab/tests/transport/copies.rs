@@ -53,6 +53,26 @@ fn ran_once(net: &mut Net) {
 }
 
 #[test]
+fn a_links_first_run_of_losses_costs_a_small_message_no_probe_timeout() {
+    let time = |choose: fn(usize) -> Meddle| {
+        let mut net = Net::with_phone(LinkSpec::clean());
+        net.time(Ask::download(200_000));
+        net.time(Ask::upload(200_000));
+        net.run(secs(5));
+        let carried = meddle(&mut net, choose);
+        let wait = net.time(Ask::RIDE);
+        ran_once(&mut net);
+        (wait, carried.borrow().each_ref().map(Vec::len))
+    };
+    let (clean, pieces) = time(|_| Meddle::Pass);
+    assert_eq!(pieces, [1, 1]);
+    // Each way then waits for one overdue acknowledgement, or for one and a half.
+    let (short, _) = time(|n| if n < 4 { Meddle::Drop } else { Meddle::Pass });
+    let (long, _) = time(|n| if n < 8 { Meddle::Drop } else { Meddle::Pass });
+    assert!(short < clean + 2 * ms(220) && long < clean + 3 * ms(220), "{clean:?} {short:?} {long:?}");
+}
+
+#[test]
 fn a_copy_may_arrive_before_its_original() {
     let mut net = wary();
     meddle(&mut net, |n| if n == 0 { Meddle::Hold(secs(1)) } else { Meddle::Pass });

@@ -42,6 +42,8 @@ pub(super) struct Plan {
     pub(super) volley: Volley,
     /// How long an acknowledgement may take.
     pub(super) ack_timeout: Span,
+    /// How many copies leave together, each time that it is overdue.
+    pub(super) overdue_group: u8,
 }
 
 impl Copies {
@@ -142,15 +144,19 @@ impl Copies {
 impl Watched {
     /// Sets the time of the next copy. Returns false if there is none.
     fn schedule(&mut self, now: Time) -> bool {
-        let Plan { care, volley, ack_timeout } = self.plan;
+        let Plan { care, volley, ack_timeout, overdue_group } = self.plan;
         let overdue = self.since + ack_timeout;
         if self.sent < volley.copies {
             self.due = (now + volley.gap(self.sent)).min(overdue);
             return true;
         }
         let late = self.sent - volley.copies;
-        self.due = if late == 0 { overdue.max(now + ack_timeout / 8) } else { now + ack_timeout / 2 };
-        late < OVERDUE_COPIES && care != Care::Bulk
+        self.due = match late {
+            0 => overdue.max(now + ack_timeout / 8),
+            _ if late.is_multiple_of(overdue_group) => now + ack_timeout / 2,
+            _ => now,
+        };
+        late < OVERDUE_COPIES * overdue_group && care != Care::Bulk
     }
 }
 

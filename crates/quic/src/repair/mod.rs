@@ -41,6 +41,9 @@ const COPIES_AFTER: f64 = 3.5;
 const COPIES_WHILE_PAUSED: u8 = 1;
 const COPIES_IN_A_STALL: u8 = 1;
 const COPIES_BETWEEN_STALLS: u8 = 2;
+/// An urgent frame gets no early copy on a link that has lost nothing. Its overdue acknowledgement is the first sign that
+/// the link does lose, so each copy is then a group of this many (journal/lone-pushes.md).
+const FIRST_LOSS_GROUP: u8 = 4;
 /// PING frames after a burst: enough for the packet threshold of three, with one lost.
 const TRAILING_PINGS: u8 = 4;
 /// The most that a 1-RTT header and its tag take, with the peer's connection ID at its longest.
@@ -204,7 +207,10 @@ impl Repair {
                 if content.is_credit() && (volley.copies <= 1 || !enabled) {
                     volley = Volley::ONE_CLOSE_COPY;
                 }
-                self.copies.watch(link.now, content, Plan { care, volley, ack_timeout: link.ack_timeout });
+                let is_unprotected = care == Care::Urgent && volley.copies == 0 && !link.radio.has_lost();
+                let overdue_group = if is_unprotected { FIRST_LOSS_GROUP } else { 1 };
+                let plan = Plan { care, volley, ack_timeout: link.ack_timeout, overdue_group };
+                self.copies.watch(link.now, content, plan);
             }
         }
     }
@@ -272,7 +278,7 @@ impl Repair {
             self.copies.watch(
                 link.now,
                 Content::Ping,
-                Plan { care: Care::Bulk, volley, ack_timeout: Span::from_secs(1) },
+                Plan { care: Care::Bulk, volley, ack_timeout: Span::from_secs(1), overdue_group: 1 },
             );
         }
     }
