@@ -13,6 +13,9 @@ pub(super) const MIN_RTT: f64 = 0.000_05;
 const STEPS_IN_JITTER: f64 = 2.5;
 /// The shortest queue to aim for.
 const MIN_TARGET_QUEUE: f64 = 0.008;
+/// The sender's own bursts can pass for this much hold-up. The target queue makes up for half of it, and a short buffer has
+/// no room for more.
+const SLIGHT_HOLD_UP: f64 = 2.0 * MIN_TARGET_QUEUE;
 /// A minimum that no sample has come near for this long may belong to a route that is gone.
 const MIN_LIFETIME: Span = Span::from_secs(10);
 /// Packets that have the path to themselves meet no queue of ours, so they can replace the minimum sooner.
@@ -158,10 +161,9 @@ impl Delay {
         self.out.jitter() + self.lag
     }
 
-    /// What jitter adds to the delay of every packet of a load, beyond that. So much of it as the target queue makes up
-    /// for is left out, since a short buffer has no room for more.
+    /// What jitter adds to the delay of every packet of a load, beyond that. The first [`SLIGHT_HOLD_UP`] is left out.
     pub(super) fn hold_up(&self) -> f64 {
-        self.hold_up.over(self.min_out, self.out.jitter() + MIN_TARGET_QUEUE, self.out.step)
+        self.hold_up.over(self.min_out, self.out.jitter() + SLIGHT_HOLD_UP, self.out.step)
     }
 
     /// The delay with no queue.

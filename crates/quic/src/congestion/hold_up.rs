@@ -17,9 +17,9 @@ const LEAST_RUN: u8 = 4;
 /// A pause ends a run, since the packets after it have none in front to hold them up.
 const PAUSE: f64 = 0.05;
 /// How far the least average lies below the usual one, in steps between samples.
-const STEPS_BELOW_USUAL: f64 = 3.0;
+const STEPS_BELOW_USUAL: f64 = 5.5;
 /// The most that jitter can explain, in such steps and at all. A queue is smooth, so it passes for little.
-const MOST_STEPS: f64 = 9.0;
+const MOST_STEPS: f64 = 12.0;
 const MOST: f64 = 0.06;
 /// Packets hold each other up only if a step is longer than the time between them: not at all up to the first of these
 /// multiples, and in full from the second. So the many slow flows of a crowded link add nothing to its queue.
@@ -93,8 +93,8 @@ mod tests {
     #[test]
     fn a_delay_that_dense_packets_have_never_beaten_is_the_paths_own_if_they_scatter() {
         let scattered = after([0.025, 0.035].repeat(20));
-        assert!((0.04..0.045).contains(&scattered.over(0.0, 0.0, 0.005)));
-        assert!(after([0.03; 40]).over(0.0, 0.0, 0.0005) < 0.005);
+        assert!((0.05..0.06).contains(&scattered.over(0.0, 0.0, 0.005)));
+        assert!(after([0.03; 40]).over(0.0, 0.0, 0.0005) < 0.007);
     }
 
     #[test]

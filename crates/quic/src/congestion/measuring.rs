@@ -90,8 +90,9 @@ impl Controller {
                 one_way,
                 newest.alone && !self.is_busy,
             );
-            // What waits in a buffer that overflows is a queue, however it scatters.
-            if self.has_overflowed(now) {
+            // What waits in a buffer that overflows is a queue, however it scatters. And where the rate swings, so do
+            // delays, and the target queue already allows for that.
+            if self.has_overflowed(now) || self.volatility.is_swinging() {
                 self.delay.forget_hold_up();
             }
             let is_of_load = newest.busy && !newest.alone;

@@ -82,6 +82,10 @@ impl Volatility {
         (-CAUTION * (self.swing() / FULL_SWING).min(1.0) * (idle / STALE_AFTER).min(1.0)).exp()
     }
 
+    pub(super) fn is_swinging(&self) -> bool {
+        self.swing() > FULL_SWING
+    }
+
     fn swing(&self) -> f64 {
         ((self.change * self.changes + FIRST_CHANGE) / (self.changes + 1.0) - NOISE).max(0.0)
     }
