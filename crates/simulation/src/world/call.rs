@@ -14,7 +14,7 @@ use futures_util::{FutureExt, StreamExt, stream};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Response, StatusCode};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use larkwire::client::{NoIndexing, SafeToRunLate};
+use larkwire::client::{Ending as RecordedEnding, NoIndexing, Record, Recorder, SafeToRunLate};
 use larkwire::payment::Verdict;
 use larkwire::{Body, Error, ErrorKind, Outcome, Timeouts};
 use tokio::task::spawn_local;
@@ -42,6 +42,7 @@ pub(crate) struct Call {
     pub(crate) runs: Cell<usize>,
     /// The app has been told that it did not run.
     pub(crate) is_disowned: Cell<bool>,
+    pub(crate) recorder: Recorder,
 }
 
 /// One arrival of a call, with all of its body.
@@ -116,6 +117,7 @@ impl Call {
             handler: Box::new(move |visit| handler(visit).boxed_local()),
             runs: 0.into(),
             is_disowned: false.into(),
+            recorder: Recorder::default(),
         });
         world().calls.borrow_mut().push(call.clone());
         call
@@ -125,7 +127,13 @@ impl Call {
     pub(crate) fn to_send(&self) -> Request<Body> {
         let mut request = self.request.clone().map(Body::from);
         gateway::forge(request.headers_mut(), self.phone);
+        request.extensions_mut().insert(self.recorder.clone());
         request
+    }
+
+    /// What the client has recorded of it.
+    pub(crate) fn record(&self) -> Record {
+        self.recorder.read().expect("the call has been made")
     }
 
     /// Sends it as it is, and reads the response.
@@ -165,8 +173,42 @@ impl Call {
         check!(subject, self.runs.get() == 1 || self.may_repeat(), "call {id} has run twice");
     }
 
-    /// Checks the client's result, and reads all of its body.
+    /// Checks the client's result and its record, and reads all of its body.
     pub(crate) async fn end(&self, result: Result<Response<Body>, Error>) -> Ending {
+        let ending = self.read(result).await;
+        let record = self.record();
+        check!(
+            self.subject,
+            self.is_told_by(&record, &ending),
+            "call {} has the wrong record: {record:?}",
+            self.id
+        );
+        ending
+    }
+
+    fn is_told_by(&self, record: &Record, ending: &Ending) -> bool {
+        let has_its_ending = match (ending, record.ending) {
+            (Ending::Answered(answer), Some(RecordedEnding::Complete)) => {
+                // A record counts a body before the app unpacks it.
+                let may_be_packed = self.request.headers().contains_key(http::header::ACCEPT_ENCODING);
+                (may_be_packed || record.response_body_bytes == answer.response.body().len() as u64)
+                    && record.status == Some(answer.response.status())
+                    && record.answered_by.is_some_and(|attempt| attempt < record.attempts.len())
+            }
+            (Ending::NotProcessed, Some(RecordedEnding::Failed(Outcome::NotProcessed, _))) => true,
+            (Ending::Unknown, Some(RecordedEnding::Failed(Outcome::OutcomeUnknown, _))) => true,
+            // The app reads no refusal's body.
+            (Ending::Refused(..), Some(_)) => true,
+            _ => false,
+        };
+        let is_in_order = record.attempts.iter().all(|attempt| {
+            [attempt.began, attempt.connected, attempt.sent, attempt.ended.unwrap_or(Duration::MAX)]
+                .is_sorted()
+        });
+        has_its_ending && is_in_order && (self.runs.get() == 0 || !record.attempts.is_empty())
+    }
+
+    async fn read(&self, result: Result<Response<Body>, Error>) -> Ending {
         let (answer, body) = match self.begin(result) {
             Ok(begun) => begun,
             Err(ending) => return ending,

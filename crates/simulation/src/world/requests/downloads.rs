@@ -10,7 +10,7 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, ETAG, IF_RANGE, RANGE};
 use http::{Request, Response, StatusCode};
 use larkwire::Body;
-use larkwire::client::{Ending as RecordedEnding, REPLAY_LIMIT, Recorder};
+use larkwire::client::REPLAY_LIMIT;
 
 use super::{perhaps_cancelled, url};
 use crate::draw::{self, below, one_in};
@@ -46,23 +46,9 @@ pub(super) async fn download(app: App) {
         Bytes::new(),
         serve,
     );
-    let recorder = Recorder::default();
-    let mut request = call.to_send();
-    request.extensions_mut().insert(recorder.clone());
-    let ending = perhaps_cancelled(&subject, async { call.end(app.client.send(request).await).await }).await;
-
-    let record = recorder.read().expect("the call has been made");
-    let is_recorded = match (&ending, record.ending) {
-        (Some(Ending::Answered(answer)), Some(RecordedEnding::Complete)) => {
-            record.response_body_bytes == answer.response.body().len() as u64
-        }
-        (Some(Ending::NotProcessed | Ending::Unknown), Some(RecordedEnding::Failed(..))) => true,
-        // The app reads no refusal's body, and may cancel once it has all but the end.
-        (Some(Ending::Refused(..)) | None, Some(_)) => true,
-        _ => false,
-    };
-    check!(subject, is_recorded, "call {} has the wrong record: {record:?}", call.id);
-    if matches!(ending, Some(Ending::Answered(_))) && record.attempts.len() > 1 {
+    let ending = perhaps_cancelled(&subject, call.make(&app)).await;
+    check!(subject, call.record().ending.is_some(), "call {} is over, and its record is open", call.id);
+    if matches!(ending, Some(Ending::Answered(_))) && call.record().attempts.len() > 1 {
         story::count("a download ends whole after several attempts");
     }
 }

@@ -3,6 +3,7 @@
 mod codings;
 mod downloads;
 mod events;
+mod files;
 mod latest;
 mod modes;
 pub(crate) mod payment;
@@ -44,6 +45,7 @@ pub(crate) const ALL: &[Kind] = &[
     |app| modes::switch(app).boxed_local(),
     |app| plain::write(app).boxed_local(),
     |app| plain::upload(app).boxed_local(),
+    |app| files::upload(app).boxed_local(),
     |app| strangers::intrude(app).boxed_local(),
     |app| tiles::load(app).boxed_local(),
     |app| tiles::edit(app).boxed_local(),
@@ -60,6 +62,7 @@ pub(crate) struct Records {
     tiles: tiles::Records,
     downloads: downloads::Records,
     positions: latest::Records,
+    modes: modes::Records,
 }
 
 impl Records {

@@ -61,7 +61,7 @@ pub(super) async fn must_read(app: &App) {
     check!(call.subject, is_answered, "a read has failed, long after the last fault");
 }
 
-fn new_call(app: &App, kind: &str, method: Method, body: Bytes) -> Rc<Call> {
+pub(super) fn new_call(app: &App, kind: &str, method: Method, body: Bytes) -> Rc<Call> {
     let request =
         Request::builder().method(method).uri(url(format_args!("/rides/{}?v={}", below(50), draw::text(4))));
     Call::new(app, &world().new_subject(kind), request, body, serve)

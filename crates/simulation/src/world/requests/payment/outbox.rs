@@ -212,6 +212,7 @@ pub(crate) fn arriving(head: &Parts) -> Option<Rc<Call>> {
         handler: Box::new(move |visit| till::serve(purchase.clone(), visit).boxed_local()),
         runs: 0.into(),
         is_disowned: false.into(),
+        recorder: larkwire::client::Recorder::default(),
     });
     world().calls.borrow_mut().push(call.clone());
     Some(call)
