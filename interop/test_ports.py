@@ -30,7 +30,17 @@ http {{
 """
 # Each hop sets these for itself, or only the edge does.
 REQUEST_OWN = {"connection", "via", "x-forwarded-host", "x-request-id"}
-RESPONSE_OWN = {"connection", "content-length", "date", "server", "alt-svc", "x-request-id", "cache-status", "age", "vary"}
+RESPONSE_OWN = {
+    "connection",
+    "content-length",
+    "date",
+    "server",
+    "alt-svc",
+    "x-request-id",
+    "cache-status",
+    "age",
+    "vary",
+}
 RESPONSE_OWN |= {"access-control-expose-headers", "etag", "last-modified", "accept-ranges"}
 ANN = "authorization: Basic " + base64.b64encode(b"ann:secret").decode()
 
@@ -99,8 +109,15 @@ class Site:
             rig.cleanup.callback(pool.shutdown)
             self.blanks[pool_name] = f"{HOST}:{pool.server_port}"
         password = base64.b64encode(hashlib.sha1(b"secret").digest()).decode()
-        files = {"htpasswd": f"ann:{{SHA}}{password}\n", "www/js-sdk/a.js": "let a", "edge.toml": EDGE + self.fill(settings)}
-        files |= {"keys.txt": "public-key public-token\nadmin-key admin-token\n", "admin-keys.txt": "admin-key admin-token"}
+        files = {
+            "htpasswd": f"ann:{{SHA}}{password}\n",
+            "www/js-sdk/a.js": "let a",
+            "edge.toml": EDGE + self.fill(settings),
+        }
+        files |= {
+            "keys.txt": "public-key public-token\nadmin-key admin-token\n",
+            "admin-keys.txt": "admin-key admin-token",
+        }
         for path, text in files.items():
             (rig.folder / path).parent.mkdir(parents=True, exist_ok=True)
             (rig.folder / path).write_text(text)
@@ -124,12 +141,16 @@ class Site:
         command += ["https://localhost/", "--connect-to", f"::{HOST}:{port}", "--request-target", ask.target]
         command += ["--head"] if ask.method == "HEAD" else ["--request", ask.method]
         command += [] if ask.body is None else ["--data-binary", ask.body]
-        head, _, body = run(*command, *(word for it in ask.fields for word in ("--header", it))).stdout.partition("\n\n")
+        head, _, body = run(*command, *(word for it in ask.fields for word in ("--header", it))).stdout.partition(
+            "\n\n"
+        )
         status, *lines = head.splitlines()
         fields: dict[str, str] = {}
         for name, value in (line.split(": ", 1) for line in lines if not line.startswith("larkwire-")):
             fields[name.lower()] = ", ".join(filter(None, [fields.get(name.lower()), value]))
-        seen = Seen(int(status.split()[1]), {it: fields[it] for it in fields.keys() - RESPONSE_OWN}, body, self.arrivals[:])
+        seen = Seen(
+            int(status.split()[1]), {it: fields[it] for it in fields.keys() - RESPONSE_OWN}, body, self.arrivals[:]
+        )
         self.arrivals.clear()
         # A proxy's own page is its own affair.
         if seen.status >= 300 and not seen.arrivals:
@@ -150,7 +171,11 @@ PAGE = "origin: https://www.example.com"
 SCRIPTS = {
     "api": [
         (Ask("/"), 200, 1),
-        (Ask("/settings/?a=%2F&long=20000", ("cookie: a=1", "x-forwarded-for: 192.0.2.9, 192.0.2.7, 10.1.1.1")), 200, 1),
+        (
+            Ask("/settings/?a=%2F&long=20000", ("cookie: a=1", "x-forwarded-for: 192.0.2.9, 192.0.2.7, 10.1.1.1")),
+            200,
+            1,
+        ),
         (Ask("/api/store/", method="POST", body="{}"), 200, 1),
         (Ask("/api/42/envelope/?key=a", method="POST", body="x" * 100_000), 200, 1),
         (Ask("/api/0/projects/", method="PUT", body="{}"), 200, 1),

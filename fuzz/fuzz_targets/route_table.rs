@@ -40,7 +40,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     properties::check(plan.as_chunks().0, text);
     for piece in str::from_utf8(text).map(template::parse).into_iter().flatten().flatten() {
         if let template::Piece::Text(text) = piece {
-            assert!(http::HeaderValue::try_from(text).is_ok());
+            assert!(http::HeaderValue::from_bytes(text.as_bytes()).is_ok());
         }
     }
 });

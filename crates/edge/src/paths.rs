@@ -58,7 +58,9 @@ fn without_parameters(path: &str) -> String {
 
 /// `None` if any reading has a dot segment, which a client resolves before sending (RFC 3986 section 5.2.4).
 pub(crate) fn loosest_reading(path: &str) -> Option<Cow<'_, [u8]>> {
-    let unusual = |pair: &[u8]| matches!(pair, [_, b'%' | b'\\' | b';'] | [b'/', b'/' | b'.']);
+    // A reading that was decoded can have white space, which no URL has.
+    let unusual =
+        |pair: &[u8]| matches!(pair, [_, b'%' | b'\\' | b';' | ..=b' ' | 0x7f] | [b'/', b'/' | b'.']);
     if path.is_ascii() && !path.as_bytes().windows(2).any(unusual) {
         return Some(path.as_bytes().into());
     }

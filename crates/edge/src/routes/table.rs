@@ -237,16 +237,16 @@ impl Table {
     ) -> Result<Option<&Entry>, Fault> {
         let find_loosely =
             |path: &str| Ok(self.longest(host, &loosest_reading(path).ok_or(Fault::BadPath)?, b"/", &counts));
-        let Some(route) = find_loosely(path)? else { return Ok(None) };
-        if !has_prefix(path.as_bytes(), &route.path, b"/", <[u8]>::eq) {
+        let route = find_loosely(path)?;
+        if route.is_some_and(|route| !has_prefix(path.as_bytes(), &route.path, b"/", <[u8]>::eq)) {
             return Err(Fault::BadPath);
         }
         for reading in readings.iter().flatten() {
-            if find_loosely(reading)?.is_none_or(|other| other.id != route.id) {
+            if find_loosely(reading)?.map(|other| other.id) != route.map(|route| route.id) {
                 return Err(Fault::BadPath);
             }
         }
-        Ok(Some(route))
+        Ok(route)
     }
 
     /// The routes in its pool that take `path` away from `route` for some of its hosts, among those that count.

@@ -215,9 +215,16 @@ async fn a_rewrite_changes_the_prefix_and_no_other_byte() {
     assert_eq!(exchange.lines()[0], "GET /v2/<a>?\" HTTP/1.1");
     exchange.ok("").await;
     raw.await.unwrap();
-    for target in
-        ["/api/../a", "/api/%2e%2e/a", "/api/..;/a", "/api/%252e%252e/a", "/api/..%5ca", "/root//evil.test/a"]
-    {
+    for target in [
+        "/api/../a",
+        "/api/%2e%2e/a",
+        "/api/..;/a",
+        "/api/%252e%252e/a",
+        "/api/..%5ca",
+        "/api/%2520../a",
+        "/api%2520",
+        "/root//evil.test/a",
+    ] {
         assert_eq!(reason(&site.ask(get(target)).await), (400, "bad_path"), "{target}");
     }
 }
@@ -246,6 +253,7 @@ async fn a_rewritten_path_meets_the_guards_of_its_owners_in_that_pool() {
         ("GET", "/admin/a", (403, "bad_address")),
         ("GET", "/admin.json", (403, "bad_address")),
         ("GET", "/%61dmin", (400, "bad_path")),
+        ("GET", "/admin%252f%20/docs", (400, "bad_path")),
         ("GET", "/admin/DOCS", (400, "bad_path")),
         ("GET", "/hidden/a", (405, "wrong_method")),
         ("POST", "/pay", (400, "no_key")),
