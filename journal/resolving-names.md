@@ -20,3 +20,11 @@ The order of the search is resolv.conf(5)'s. `names::a_name_means_what_it_does_t
 - As in 0.4.0, `nsswitch.conf` is not read, so names come only from the hosts file and DNS.
 - A search domain that always fails hides the later ones.
 - A first server that is silent holds each round up for 4 s.
+
+## Asking the servers ourselves
+
+Four more machines had a name that the C library found and the edge did not: a server that takes 2.5 s, one that refuses EDNS, a lame first server, and one at a link-local address. The resolver library could take a longer timeout and leave EDNS out. But it hid a reply's flags, and dropped an address's interface. So the edge now sends the questions itself, in about 100 lines, and still uses the library's parser.
+
+It asks without EDNS first, as the C library does, which also suits a server that drops such questions in silence. After a cut answer it tries TCP and EDNS together. An empty answer with neither the AA nor the RA flag is passed over, as in the C library. It still counts if every server gives one, since simple servers never set those flags.
+
+The remaining gap was every source beside DNS, such as mDNS or LDAP. `getaddrinfo` is now asked when DNS has denied all of a name's meanings, and `nsswitch.conf` names another source. It cannot then stray into a stranger's search domain, which was the reason to avoid it.
