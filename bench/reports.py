@@ -33,6 +33,7 @@ workers = 1
 {variant}
 pool.api.backends = ['http://{backend}']
 [[route]]
+{route}
 """
 
 
@@ -93,10 +94,13 @@ def measure(folder: Path, phones: Path, edges: list[tuple[Path, str]]) -> list[f
             assert process.stdout
             return process.stdout.readline().split()[2]
 
+        # The phones count an answer as wrong if their backend has got a header that they did not send.
+        route = "request_headers.remove = ['traceparent']" if "otlp" in edges[1][1] else ""
         pids, fleets = [], []
         for name, (program, variant) in enumerate(edges):
             backend = address(start(phones, "backend", "--listen=127.0.0.1:0", "--workload=workload.jsonl"))
-            (folder / f"{name}.toml").write_text(SETTINGS.format(name=name, variant=variant, backend=backend))
+            settings = SETTINGS.format(name=name, variant=variant, backend=backend, route=route)
+            (folder / f"{name}.toml").write_text(settings)
             edge = start(program, "edge", f"--config={name}.toml")
             flags = ["--ca=cert.pem", "--server-name=edge.test", "--workload=workload.jsonl", "--json"]
             fleets.append(start(phones, "fleet", f"--edge={address(edge)}", *flags))
@@ -109,7 +113,7 @@ def measure(folder: Path, phones: Path, edges: list[tuple[Path, str]]) -> list[f
                 move(pid, cores[(place + turn) % 2])
             time.sleep(1 / 3)
         reports = [json.loads(fleet.communicate()[0]) for fleet in fleets]
-        assert not any(report[key] for report in reports for key in ("failed", "wrong", "unfinished")), reports
+        assert not any(report[key] for report in reports for key in ("failed", "wrong", "unfinished"))
         used = [cpu_seconds(pid) - earlier for pid, earlier in zip(pids, before, strict=True)]
         return [seconds * 1e6 / report["requests"] for seconds, report in zip(used, reports, strict=True)]
 

@@ -46,7 +46,8 @@ def spans(rig: Rig) -> list[Span]:
 
 def start_edge(rig: Rig, backend: int, collector: int) -> tuple[subprocess.Popen[bytes], str, str]:
     """Gives the edge, its URL and that of its metrics."""
-    config = rig.edge_config(f"{HOST}:0", f"http://{HOST}:{backend}", f"otlp.endpoint = 'http://{HOST}:{collector}'")
+    settings = f"send_request_id = true\notlp.endpoint = 'http://{HOST}:{collector}'"
+    config = rig.edge_config(f"{HOST}:0", f"http://{HOST}:{backend}", settings)
     edge = rig.start("edge", "larkwire", "edge", f"--config={config}")
     form = r"listening on (\S+) admin (\S+)\n"
     rig.wait_until("edge", edge, lambda: re.search(form, rig.log("edge")))

@@ -135,6 +135,9 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [take-over](take-over.md) | Who reads the port while two edges run? |
 | [log-queue](log-queue.md) | What happens when the log takes nothing? |
 | [seeing-an-edge](seeing-an-edge.md) | How is an abandoned request logged, and how are alerts and the package tested? |
+| [phones-wait](phones-wait.md) | How does the edge see a phone's wait, and what does that cost? |
+| [sticky-pools](sticky-pools.md) | Who is a sticky client, and how does the edge learn that a backend refuses its certificate? |
+| [rotation](rotation.md) | What does the secret protect, and when does a certificate's file count? |
 | [admission](admission.md) | Which routes must admit a request? |
 | [framing](framing.md) | What shows a whole body or a clean connection? |
 | [cache-changes](cache-changes.md) | Which fetch may store after a write or a purge? |

@@ -187,7 +187,11 @@ impl Parts {
             let live = Live {
                 routes: Routes::new(config, &pools, &users, rate_limits, &spool, metrics),
                 balancers: config.settings.forwarded_for_from.clone(),
-                audience: Audience { access_log: config.settings.access_log, spans: spans.clone() },
+                audience: Audience {
+                    access_log: config.settings.access_log,
+                    sends_id: config.settings.send_request_id,
+                    spans: spans.clone(),
+                },
             };
             let _old = std::mem::replace(&mut *worker.lock(), live);
         }

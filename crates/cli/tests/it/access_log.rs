@@ -56,7 +56,7 @@ impl Site {
         });
         let settings = format!(
             "listen = '{ANY_PORT}'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\nworkers = 1\n\
-             access_log = true\n[pool.api]\nbackends = ['{backend}']\n[[route]]\n{route}"
+             access_log = true\nsend_request_id = true\n[pool.api]\nbackends = ['{backend}']\n[[route]]\n{route}"
         );
         fs::write(stage.file("edge.toml"), settings).unwrap();
         let mut command = stage.command(["edge", "--log-format", "json", "--config"]);

@@ -49,6 +49,9 @@ pub(crate) struct File {
     pub(crate) spool_budget: Option<ByteSize>,
     pub(crate) drain_timeout: Span,
     pub(crate) access_log: bool,
+    /// Gives a request with no `x-request-id` one, which joins a backend's log to the edge's. It is off because a backend
+    /// then gets a header that its client never sent. Turn it on where backends log it. See `journal/phones-wait.md`.
+    pub(crate) send_request_id: bool,
     /// Splits the histograms of phones' waits by this header, such as the app's version. It is unset because it multiplies
     /// their series by up to 14. Set it to compare releases. See `journal/phones-wait.md`.
     pub(crate) metrics_header: Option<LabelHeader>,
@@ -111,6 +114,7 @@ impl Default for File {
             spool_budget: None,
             drain_timeout: Span::secs(30),
             access_log: false,
+            send_request_id: false,
             metrics_header: None,
             otlp: None,
             qlog_dir: None,

@@ -33,6 +33,8 @@ const SHORT_TEXT: usize = 256;
 #[derive(Default)]
 pub(crate) struct Audience {
     pub(crate) access_log: bool,
+    /// Whether backends are given each request's ID.
+    pub(crate) sends_id: bool,
     pub(crate) spans: Option<Spans>,
 }
 
@@ -41,6 +43,7 @@ pub(super) struct Line {
     entry: Arc<Entry>,
     allowance: Allowance,
     trail: Trail,
+    sends_id: bool,
     bytes: u64,
     end: End,
 }
@@ -65,12 +68,12 @@ struct Logged {
 
 impl Audience {
     pub(super) fn is_empty(&self) -> bool {
-        !self.access_log && self.spans.is_none()
+        !self.access_log && !self.sends_id && self.spans.is_none()
     }
 }
 
 impl Line {
-    /// Gives none for a request that is neither logged nor traced.
+    /// Gives none for a request that is not to be logged, traced or named.
     pub(super) fn begin(
         audience: &Audience,
         peer: Peer,
@@ -79,7 +82,7 @@ impl Line {
     ) -> Option<Box<Self>> {
         let parent = request.fields.only(TRACEPARENT).and_then(TraceParent::read);
         let traced = audience.spans.as_ref().and_then(|spans| spans.sample(parent));
-        if !audience.access_log && traced.is_none() {
+        if !audience.access_log && !audience.sends_id && traced.is_none() {
             return None;
         }
         let record = Record {
@@ -107,6 +110,7 @@ impl Line {
             entry: Arc::new(Entry(Some(unwritten).into())),
             allowance: request.allowance.clone(),
             trail: Trail::default(),
+            sends_id: audience.sends_id,
             bytes: 0,
             end: End::Abandoned,
         }))
@@ -118,7 +122,7 @@ impl Line {
         let is_free = |name| admission::barred_headers(&route.gates).all(|edited| edited.as_str() != name);
         head.trail = Some(self.trail.clone());
         let entry = self.entry.lock();
-        if head.values(REQUEST_ID.as_bytes()).next().is_none() && is_free(REQUEST_ID) {
+        if self.sends_id && head.values(REQUEST_ID.as_bytes()).next().is_none() && is_free(REQUEST_ID) {
             head.set(REQUEST_ID, entry.record.id.clone());
         }
         if let Some(traced) = &entry.traced

@@ -122,13 +122,30 @@ async fn a_route_that_removes_the_headers_of_the_log_and_the_trace_has_the_last_
     let mut backend = Mock::start();
     let plain = one_route(&[&backend.url], "request_headers.remove = ['x-request-id', 'traceparent']");
     let collector = crate::support::Vacancy::new();
-    let settings = format!("otlp.endpoint = '{}'\n{plain}[[route]]\npath = '/traced'", collector.url);
+    let settings = format!(
+        "send_request_id = true\notlp.endpoint = '{}'\n{plain}[[route]]\npath = '/traced'",
+        collector.url
+    );
     let site = Site::start(&settings).await;
     for (path, expected) in [("/traced", 2), ("/", 0)] {
         let (_answer, exchange) = (site.open(get(path)), backend.next().await);
         let is_added = |line: &&String| line.starts_with("x-request-id:") || line.starts_with("traceparent:");
         assert_eq!(exchange.lines().iter().filter(is_added).count(), expected, "{path}");
     }
+}
+
+#[tokio::test]
+async fn the_access_log_changes_nothing_that_a_backend_gets() {
+    let mut backend = Mock::start();
+    let mut heads = Vec::new();
+    for top in ["", "access_log = true\nmetrics_header = 'x-app-version'"] {
+        let site = Site::start(&format!("{top}\n{}", one_route(&[&backend.url], ""))).await;
+        let (answer, exchange) = (site.send(get("/")), backend.next().await);
+        heads.push(exchange.lines());
+        exchange.ok("").await;
+        answer.await.unwrap();
+    }
+    assert_eq!(heads[0], heads[1]);
 }
 
 #[test]
