@@ -128,9 +128,11 @@ async fn a_route_that_removes_the_headers_of_the_log_and_the_trace_has_the_last_
     );
     let site = Site::start(&settings).await;
     for (path, expected) in [("/traced", 2), ("/", 0)] {
-        let (_answer, exchange) = (site.open(get(path)), backend.next().await);
+        let (answer, exchange) = (site.send(get(path)), backend.next().await);
         let is_added = |line: &&String| line.starts_with("x-request-id:") || line.starts_with("traceparent:");
         assert_eq!(exchange.lines().iter().filter(is_added).count(), expected, "{path}");
+        exchange.ok("").await;
+        answer.await.unwrap();
     }
 }
 
