@@ -28,6 +28,9 @@ use crate::trail::Trail;
 /// The fields that the edge adds, less the host's name, at the most.
 const ADDED_BYTES: usize = 64 + 5 * size_of::<Field>();
 
+/// The most that a [`Uri`] holds.
+const MOST_TARGET_BYTES: usize = u16::MAX as usize - 1;
+
 pub(crate) struct Head {
     pub(crate) method: Method,
     /// Absolute.
@@ -67,8 +70,9 @@ pub(crate) struct Head {
 }
 
 struct Rewritten {
-    uri: Uri,
-    target: Bytes,
+    target: Vec<u8>,
+    /// Present if a URI cannot hold that.
+    escaped: Option<Vec<u8>>,
 }
 
 /// How a request crosses the edge.
@@ -220,23 +224,26 @@ impl Head {
         self.rewritten.as_ref().map_or_else(|| self.target(), |rewritten| &rewritten.target)
     }
 
-    pub(crate) fn backend_uri(&self) -> &Uri {
-        self.rewritten.as_ref().map_or(&self.uri, |rewritten| &rewritten.uri)
+    pub(crate) fn backend_uri(&self) -> Cow<'_, Uri> {
+        let Some(rewritten) = &self.rewritten else { return Cow::Borrowed(&self.uri) };
+        let mut parts = self.uri.clone().into_parts();
+        let escaped = rewritten.escaped.as_deref().unwrap_or(&rewritten.target);
+        parts.path_and_query = Some(PathAndQuery::try_from(escaped).expect("it is made of parts of targets"));
+        Cow::Owned(Uri::from_parts(parts).expect("it was absolute"))
     }
 
-    /// Has backends get the path and query that `change` makes of those that they would get.
+    /// Has backends get the path and query that `change` makes of those that they would get. They must be valid ones.
     pub(crate) fn rewrite_target(&mut self, change: impl Fn(&[u8]) -> Vec<u8>) -> Result<(), Refusal> {
-        let target = Bytes::from(change(self.backend_target()));
-        let mut parts = self.backend_uri().clone().into_parts();
-        let escaped = match (&self.raw_target, &parts.path_and_query) {
-            (Some(_), Some(escaped)) => change(escaped.as_str().as_bytes()).into(),
-            _ => target.clone(),
-        };
-        parts.path_and_query =
-            Some(PathAndQuery::from_maybe_shared(escaped).map_err(|_| Refusal::LONG_TARGET)?);
-        let uri = Uri::from_parts(parts).expect("it was absolute");
-        self.held_bytes += size_of::<Rewritten>() + target.len();
-        self.rewritten = Some(Arc::new(Rewritten { uri, target }));
+        let target = change(self.backend_target());
+        let escaped = self
+            .raw_target
+            .as_ref()
+            .and_then(|_| Some(change(self.backend_uri().path_and_query()?.as_str().as_bytes())));
+        if escaped.as_ref().unwrap_or(&target).len() > MOST_TARGET_BYTES {
+            return Err(Refusal::LONG_TARGET);
+        }
+        self.held_bytes += size_of::<Rewritten>() + target.len() + escaped.as_ref().map_or(0, Vec::len);
+        self.rewritten = Some(Arc::new(Rewritten { target, escaped }));
         Ok(())
     }
 
@@ -268,12 +275,9 @@ impl Head {
         self.fields.push(field);
     }
 
-    /// Keeps the fields with these names from backends. They still tell who sent it.
+    /// Keeps the fields with these names from backends.
     pub(crate) fn remove(&mut self, is_unwanted: impl Fn(&[u8]) -> bool) {
-        if self.fields.iter().any(|field| is_unwanted(&field.name)) {
-            let removed = self.fields.extract_if(.., |field| is_unwanted(&field.name));
-            self.withheld = std::mem::take(&mut self.withheld).into_iter().chain(removed).collect();
-        }
+        self.fields.retain(|field| !is_unwanted(&field.name));
     }
 
     pub(crate) fn as_fields(&self) -> &[Field] {

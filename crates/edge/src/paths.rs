@@ -11,13 +11,23 @@ pub(crate) fn rewrite(target: &[u8], old_bytes: usize, new: &str) -> Vec<u8> {
 }
 
 /// The path in other forms that a backend may route by. Most paths have none.
-pub(crate) fn other_readings(path: &str) -> [Option<Cow<'_, str>>; 3] {
+pub(crate) fn other_readings(path: &str) -> Vec<Cow<'_, str>> {
+    let text = |bytes: Vec<u8>| Cow::from(String::from_utf8_lossy(&bytes).into_owned());
+    let mut readings = Vec::from_iter(after_authority(path).map(Cow::from));
     // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
-    let without_parameters = path.contains(';').then(|| without_parameters(path).into());
-    // A gateway before the backend may decode too.
-    let unescaped =
-        path.contains('%').then(|| String::from_utf8_lossy(&unescape(path.as_bytes())).into_owned().into());
-    [without_parameters, after_authority(path).map(Cow::from), unescaped]
+    if path.contains(';') {
+        readings.push(without_parameters(path).into());
+    }
+    // A gateway before the backend may decode too, and either may be the one that drops them.
+    if path.contains('%') {
+        let unescaped = text(unescape(path.as_bytes()));
+        if unescaped.contains(';') {
+            let decoded = percent_encoding::percent_decode_str(path).decode_utf8_lossy();
+            readings.extend([path, &decoded].map(|it| text(unescape(without_parameters(it).as_bytes()))));
+        }
+        readings.push(unescaped);
+    }
+    readings
 }
 
 /// Whether `path` is `prefix`, or goes on from it with one of `ends`.

@@ -429,7 +429,7 @@ impl Order<'_> {
     fn check_fit(&self, backend: &Backend, upload: &Upload) -> Result<(), Refusal> {
         match backend.is_http2() {
             true if self.head.upgrade.is_some() => Err(Refusal::BAD_UPGRADE),
-            true if !http2::has_room_for(self.head.backend_uri()) => Err(Refusal::LONG_TARGET),
+            true if !http2::has_room_for(&self.head.backend_uri()) => Err(Refusal::LONG_TARGET),
             false if upload.has_trailers() => Err(Refusal::BAD_TRAILERS),
             false
                 if upload.content() == Content::Stream

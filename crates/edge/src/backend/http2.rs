@@ -207,12 +207,14 @@ impl Http2 {
     }
 
     pub(super) fn start(&mut self, head: &Head, body: Body) -> Result<Stream, SendError<Refused>> {
-        let mut uri = head.backend_uri().clone().into_parts();
+        let uri = head.backend_uri();
+        let escaped = escaped_target(&uri);
+        let mut uri = uri.into_owned().into_parts();
         uri.scheme = Some(self.shared.scheme.clone());
         if let Some(host) = &self.shared.host {
             uri.authority = Some(host.clone());
         }
-        if let Some(escaped) = escaped_target(head.backend_uri()) {
+        if let Some(escaped) = escaped {
             uri.path_and_query = Some(escaped.map_err(|error| SendError::Failed(Box::new(error)))?);
         }
         let mut request = Request::new(());

@@ -5,7 +5,7 @@ mod explain;
 mod properties;
 mod table;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use http::uri::Authority;
 use http::{HeaderName, Method};
 use larkwire_runtime::safeguard::Safeguard;
 use larkwire_server::Allowance;
+use parking_lot::Mutex;
 
 use self::table::{Action, Entry, Fault, Table};
 use crate::admission::{self, Gate};
@@ -31,6 +32,9 @@ use crate::users::Users;
 /// Stands for the connection of a request that is the edge's own.
 pub(crate) const NO_PEER: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
 
+/// Odd paths can bring many routes together.
+const MOST_COMBINED: usize = 1024;
+
 /// One worker's own copy of the routes, so that no reference count is shared between cores.
 #[derive(Default)]
 pub(crate) struct Routes {
@@ -38,6 +42,8 @@ pub(crate) struct Routes {
     all: Vec<Arc<Route>>,
     /// Those that have a `settle_path`.
     settling: Vec<Arc<Route>>,
+    /// Those that were made for paths in which several routes have a say, by the chosen route or canary and the others.
+    combined: Mutex<HashMap<(usize, table::Choice), Arc<Route>>>,
 }
 
 #[repr(align(128))]
@@ -105,7 +111,7 @@ impl Routes {
         let routes: Vec<_> = routes.collect();
         let settling =
             routes.iter().filter(|route| route.rules.payments.settle_path.is_some()).cloned().collect();
-        Self { table: table_of(config), all: routes, settling }
+        Self { table: table_of(config), all: routes, settling, combined: Mutex::default() }
     }
 
     /// The route that it gives has the pool for this request, whose headers `field` looks up.
@@ -118,13 +124,23 @@ impl Routes {
     ) -> Result<Arc<Route>, Refusal> {
         let choice = self.table.choose(host_name(authority), path, !method.is_safe())?;
         let chosen = self.all[choice.route].or_canary(field);
-        let is_guarded = |id: &&usize| !self.all[**id].gates.iter().all(Gate::is_open);
-        let owners = choice.owners.iter().filter(|_| Safeguard::OwnersGuards.holds());
-        let mut guards = choice.guards.iter().chain(owners).filter(is_guarded).peekable();
-        if choice.lookalikes.is_empty() && guards.peek().is_none() {
+        let mut guards = choice.guards.iter().chain(&choice.owners);
+        if choice.lookalikes.is_empty() && guards.all(|&id| self.all[id].gates.iter().all(Gate::is_open)) {
             return Ok(chosen.clone());
         }
-        let mut route = chosen.guarded_by(choice.lookalikes.iter().chain(guards).map(|&id| &*self.all[id]));
+        let mut combined = self.combined.lock();
+        if combined.len() == MOST_COMBINED {
+            combined.clear();
+        }
+        let known = combined.entry((Arc::as_ptr(chosen).addr(), choice));
+        Ok(known.or_insert_with_key(|(_, choice)| Arc::new(self.combine(chosen, choice))).clone())
+    }
+
+    /// `chosen`, under the rules of the other routes that have a say.
+    fn combine(&self, chosen: &Route, choice: &table::Choice) -> Route {
+        let owners = choice.owners.iter().filter(|_| Safeguard::OwnersGuards.holds());
+        let guards = choice.lookalikes.iter().chain(&choice.guards).chain(owners);
+        let mut route = chosen.guarded_by(guards.map(|&id| &*self.all[id]));
         for &id in &choice.lookalikes {
             route.rules.restrict(&self.all[id].rules);
         }
@@ -138,7 +154,7 @@ impl Routes {
             route.users.clone_from(&other.users);
             route.rules.user.clone_from(&other.rules.user);
         }
-        Ok(Arc::new(route))
+        route
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Arc<Route>> {

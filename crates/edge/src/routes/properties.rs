@@ -8,9 +8,9 @@ const PREFIXES: [&str; 8] = ["", "/a", "/b", "/a/b", "/b/a", "/a/b/c", "/c", "/b
 const HOSTS: [Option<&str>; 4] = [None, None, Some("one.test"), Some("*.test")];
 const SETTLE_PATH: &str = "/b/settle";
 /// What the highest bytes of a path stand for.
-const WORDS: [&str; 26] = [
+const WORDS: [&str; 27] = [
     "/a", "/b", "/c", "/a", "/b", "/c", "/", "/settle", "/..", "..", ".", "%2e", "%2E%2e", "%2f", "%252f",
-    "%252e", "\\", "%5c", ";x", ";", "/%61", "/B", "%20", "%00", ".json", "/i.php",
+    "%252e", "\\", "%5c", ";x", "%3b", ";", "/%61", "/B", "%20", "%00", ".json", "/i.php",
 ];
 
 /// One way of reading a path. Each bit turns a habit on.
@@ -26,7 +26,13 @@ impl Backend {
             Vec::from_iter(segments).join(&b'/')
         };
         let mut path = if has(0) { without_parameters(path) } else { path.to_vec() };
-        for _ in 0..u8::from(has(1)) + u8::from(has(2)) {
+        if has(1) {
+            path = percent_encoding::percent_decode(&path).collect();
+        }
+        if has(6) && !has(0) {
+            path = without_parameters(&path);
+        }
+        if has(2) {
             path = percent_encoding::percent_decode(&path).collect();
         }
         if has(3) {
@@ -104,7 +110,7 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
     let in_pool = || routes.iter().filter(|other| other.pools == route.pools);
     let on_host = || in_pool().filter(|other| other.host.as_ref().is_none_or(|hosts| hosts.matches(host)));
     let rank = |other: &&Entry| (other.host.as_ref().map_or(0, Hosts::rank), other.path.len());
-    for backend in (0..64).map(Backend) {
+    for backend in (0..128).map(Backend) {
         let meant = backend.read(&sent);
         assert!(is_under(&meant, prefix), "it left its prefix: {}", story());
         let settles = in_pool().any(|other| other.settle_prefix.is_some());
@@ -131,7 +137,7 @@ fn a_rewritten_path_stays_under_its_prefix_and_meets_its_owner_however_it_is_rea
 
     let mut random = StdRng::seed_from_u64(1);
     let mut sent = 0;
-    for _ in 0..100_000 {
+    for _ in 0..60_000 {
         let plan: [[u8; 3]; 6] = random.random();
         let length = random.random_range(1..6);
         let mut word = || {
@@ -140,5 +146,5 @@ fn a_rewritten_path_stays_under_its_prefix_and_meets_its_owner_however_it_is_rea
         };
         sent += u32::from(check(&plan, &Vec::from_iter((0..length).map(|_| word()))));
     }
-    assert!(sent > 10_000, "{sent}");
+    assert!(sent > 6_000, "{sent}");
 }

@@ -65,7 +65,7 @@ pub(crate) enum Action {
 }
 
 /// The routes that have a say in a request. None is named twice.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Choice {
     pub(crate) route: usize,
     /// Those whose handlers it may reach. All of their rules restrict it.
@@ -118,7 +118,7 @@ impl Table {
         let mut lookalikes = Vec::new();
         let mut guards = Vec::new();
         let mut owners = Vec::new();
-        for_each_meaning(readings.iter().flatten().map(|it| &**it).chain([path]), |meant| {
+        for_each_meaning(readings.iter().map(|it| &**it).chain([path]), |meant| {
             if route.action == Action::Forward {
                 self.check_settling(route, meant)?;
                 add_others(&mut owners, route, self.rewriting_to_parts(route, &route.path, host, meant));
@@ -162,7 +162,7 @@ impl Table {
         let readings = other_readings(path);
         self.only_route(host, path, &readings, is_direct)?;
         let mut owners = Vec::new();
-        for_each_meaning(readings.iter().flatten().map(|it| &**it).chain([path]), |meant| {
+        for_each_meaning(readings.iter().map(|it| &**it).chain([path]), |meant| {
             self.check_settling(route, meant)?;
             for ends in ENDS {
                 self.check_open(route, prefix, host, meant, ends)?;
@@ -232,7 +232,7 @@ impl Table {
         &self,
         host: &str,
         path: &str,
-        readings: &[Option<Cow<'_, str>>],
+        readings: &[Cow<'_, str>],
         counts: impl Fn(&Entry) -> bool,
     ) -> Result<Option<&Entry>, Fault> {
         let find_loosely =
@@ -241,7 +241,7 @@ impl Table {
         if route.is_some_and(|route| !has_prefix(path.as_bytes(), &route.path, b"/", <[u8]>::eq)) {
             return Err(Fault::BadPath);
         }
-        for reading in readings.iter().flatten() {
+        for reading in readings {
             if find_loosely(reading)?.map(|other| other.id) != route.map(|route| route.id) {
                 return Err(Fault::BadPath);
             }

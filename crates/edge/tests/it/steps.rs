@@ -230,6 +230,18 @@ async fn a_rewrite_changes_the_prefix_and_no_other_byte() {
 }
 
 #[tokio::test]
+async fn an_http2_backend_gets_the_rewritten_path_too() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("h2c://{}", listener.local_addr().unwrap());
+    let echo = axum::Router::new().fallback(async |uri: http::Uri| uri.path_and_query().unwrap().to_string());
+    tokio::spawn(async { axum::serve(listener, echo).await });
+    let site = Site::start(&one_route(&[&url], "path = '/api'\nrewrite_prefix = '/v2'")).await;
+    assert_eq!(site.ask(get("/api/é?a")).await.body, "/v2/%C3%A9?a");
+    let raw = site.send_http1("GET /api/<a> HTTP/1.1\r\nhost: a\r\nconnection: close\r\n\r\n").await.unwrap();
+    assert!(raw.contains("/v2/%3Ca%3E"), "{raw}");
+}
+
+#[tokio::test]
 async fn a_rewritten_path_meets_the_guards_of_its_owners_in_that_pool() {
     let (mut backend, mut other) = (Mock::start(), Mock::start());
     let site = Site::start(&format!(
@@ -254,6 +266,8 @@ async fn a_rewritten_path_meets_the_guards_of_its_owners_in_that_pool() {
         ("GET", "/admin.json", (403, "bad_address")),
         ("GET", "/%61dmin", (400, "bad_path")),
         ("GET", "/admin%252f%20/docs", (400, "bad_path")),
+        ("GET", "/;a%2fb/%2561dmin", (400, "bad_path")),
+        ("GET", "/%3ba%252fb/%2561dmin", (400, "bad_path")),
         ("GET", "/admin/DOCS", (400, "bad_path")),
         ("GET", "/hidden/a", (405, "wrong_method")),
         ("POST", "/pay", (400, "no_key")),
