@@ -304,7 +304,7 @@ impl<T> Controller<T> {
     }
 
     fn is_full(&self, now: Instant) -> bool {
-        self.is_rationing(now) || self.is_strained() || self.bulk.is_long(now)
+        self.is_rationing(now) || self.bulk.is_long(now)
     }
 
     fn has_small_requests(&self) -> bool {

@@ -212,7 +212,7 @@ fn a_ration_ends_though_no_round_follows() {
     bench.run(BEHIND, 10_000 * MS);
     bench.controller.end_round(bench.now, CAUGHT_UP);
     bench.now += 1000 * MS;
-    assert!(!bench.is_rationing());
+    assert_eq!(bench.controller.warning(bench.now), None);
     bench.controller.begin_round(bench.now);
     assert!(!bench.is_rationing());
 }

@@ -92,11 +92,14 @@ pin_project_lite::pin_project! {
     }
 }
 
-/// Siblings may come on other connections, so any read with no priority is taken for one of a burst, unless its client has
+/// Siblings may come on other connections, so any GET with no priority is taken for one of a burst, unless its client has
 /// made a guess.
 fn profile(request: &Request<Body>) -> Profile {
     let profile = semantics::profile(request.method(), request.headers());
-    let is_bulk = request.headers().get(GUESS).map_or(profile.is_read(), |guess| guess == "bulk");
+    let is_bulk = request
+        .headers()
+        .get(GUESS)
+        .map_or(profile.effect == larkwire_h3::Effect::Fetch, |guess| guess == "bulk");
     if is_bulk { profile.or_bulk() } else { profile }
 }
 
@@ -300,5 +303,25 @@ impl<B: http_body::Body<Error: Into<BoxError>>> http_body::Body for Running<B> {
 
     fn size_hint(&self) -> SizeHint {
         self.body.size_hint()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_fetch_is_taken_for_bulk_unless_its_client_has_made_a_guess() {
+        for (method, header, is_interactive) in [
+            ("GET", ("accept", "*/*"), false),
+            ("GET", ("larkwire-guess", "interactive"), true),
+            ("PUT", ("accept", "*/*"), true),
+            ("PUT", ("larkwire-guess", "bulk"), false),
+            ("OPTIONS", ("accept", "*/*"), true),
+        ] {
+            let request = Request::builder().method(method).header(header.0, header.1);
+            let profile = profile(&request.body(Body::empty()).unwrap());
+            assert_eq!(profile.is_interactive(), is_interactive, "{method} {header:?}");
+        }
     }
 }
