@@ -3,7 +3,7 @@
 
     crates/ledger/cluster/install.sh
     cargo build --release -p larkwire-cli
-    bench/ledger/outages.py --scenes killed silent switchover
+    bench/ledger/outages.py --scenes killed silent silent-leader switchover
     bench/ledger/outages.py --shards 3 --scenes stalling
 
 Half of the phones pay with keys of their own, which must wait for their shard. The others draw theirs, and can steer.
@@ -45,6 +45,8 @@ SCENES = {
     "killed": 9,
     # They stop with the machine's etcd, as in a power cut.
     "silent": 14,
+    # The same, and that etcd was the leader.
+    "silent-leader": 14,
     "switchover": 9,
     # The machine stops and goes on in turn.
     "stalling": 30,
@@ -108,7 +110,7 @@ class Run:
         self.cluster("healthy", "--wait=120")
         node, seconds = int(self.cluster("primary")), CALM + SCENES[scene]
         processes = [int(pid) for pid in self.cluster("processes", str(node)).split()]
-        leads_etcd = self.leads_etcd(node)
+        self.lead_etcd_from(node if scene == "silent-leader" else (node + 1) % 3)
         kinds = {"own": [], "drawn": ["--client-keys=payments"]}
         fleets = [self.phones(f"{kind}{number}", seconds, *flags) for kind, flags in kinds.items()]
         time.sleep(WARM_UP + CALM)
@@ -122,17 +124,15 @@ class Run:
         return {
             "scene": scene,
             "struck": round(struck, 3),
-            "led_etcd": leads_etcd,
             "failed_over": has_failed_over,
             **figures,
         }
 
-    def leads_etcd(self, node: int) -> bool:
-        host = json.loads((self.nodes / "cluster.json").read_text())["hosts"][node]
-        direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with direct.open(f"http://{host}:{ETCD_PORT}/v3/maintenance/status", b"{}") as answer:
-            status = json.load(answer)
-        return bool(status["leader"] == status["header"]["member_id"])
+    def lead_etcd_from(self, node: int) -> None:
+        hosts = json.loads((self.nodes / "cluster.json").read_text())["hosts"]
+        statuses = [ask_etcd(host, "status", {}) for host in hosts]
+        members = [status["header"]["member_id"] for status in statuses]
+        ask_etcd(hosts[members.index(statuses[0]["leader"])], "transfer-leadership", {"targetID": members[node]})
 
     def strike(self, scene: str, node: int, processes: list[int]) -> Callable[[], object]:
         """Returns what mends it."""
@@ -140,18 +140,17 @@ class Run:
             case "killed":
                 self.cluster("kill", str(node))
                 return partial(self.cluster, "start", str(node))
-            case "silent":
-                send(processes, signal.SIGSTOP)
+            case "silent" | "silent-leader":
+                stop(processes)
                 return lambda: [self.cluster(verb, str(node)) for verb in ("power-off", "start")]
             case "switchover":
                 self.cluster("switchover", str((node + 1) % 3))
             case _:
                 end = time.monotonic() + SCENES[scene]
                 while time.monotonic() < end:
-                    send(processes, signal.SIGSTOP)
+                    stopped = stop(processes)
                     time.sleep(random.uniform(0.5, 1.5) * self.args.stall_ms / 1000)
-                    send(processes, signal.SIGCONT)
-                    processes = [int(pid) for pid in self.cluster("processes", str(node)).split()]
+                    send(stopped, signal.SIGCONT)
                     time.sleep(random.uniform(0.5, 1.5) * self.args.between_ms / 1000)
         return lambda: None
 
@@ -168,6 +167,30 @@ class Run:
         }
 
 
+def ask_etcd(host: str, call: str, question: dict[str, str]) -> Any:
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with direct.open(f"http://{host}:{ETCD_PORT}/v3/maintenance/{call}", json.dumps(question).encode()) as answer:
+        return json.load(answer)
+
+
+def stop(processes: list[int]) -> list[int]:
+    """Stops the children that they have started since they were listed too, and returns them all."""
+    stopped: set[int] = set()
+    while processes:
+        send(processes, signal.SIGSTOP)
+        stopped.update(processes)
+        lists = (path for pid in processes for path in Path(f"/proc/{pid}/task").glob("*/children"))
+        processes = [int(child) for path in lists for child in read(path).split() if int(child) not in stopped]
+    return list(stopped)
+
+
+def read(path: Path) -> str:
+    try:
+        return path.read_text()
+    except OSError:
+        return ""
+
+
 def send(processes: list[int], number: signal.Signals) -> None:
     for pid in processes:
         with suppress(ProcessLookupError):
@@ -178,7 +201,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--checkout", type=Path, default=ROOT, help="whose guard to use")
     parser.add_argument("--larkwire", type=Path, default=ROOT / "target/release/larkwire")
-    parser.add_argument("--scenes", nargs="+", choices=SCENES, default=["killed", "silent", "switchover"])
+    parser.add_argument(
+        "--scenes", nargs="+", choices=SCENES, default=["killed", "silent", "silent-leader", "switchover"]
+    )
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--edges", type=int, default=4)
     parser.add_argument("--gatherers", action="store_true")

@@ -13,10 +13,13 @@ Each payer does only an edge's ledger work, and checks every replay afterwards.
 import argparse
 import json
 import os
+import socket
 import time
 import uuid
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import dataclass
 from functools import partial
 from itertools import groupby
 from pathlib import Path
@@ -31,8 +34,22 @@ WARM_UP = 5
 DEAD_SHARE = 0.05
 # How many rows expire during a run.
 EXPIRING = 250_000
-SAMPLE = """SELECT (SELECT swept FROM larkwire.ledger), pg_current_wal_lsn() - '0/0',
+# The restart has emptied the counts by which PostgreSQL would begin one.
+START_A_VACUUM = "ALTER TABLE larkwire.results SET (autovacuum_enabled = on, autovacuum_vacuum_scale_factor = 0.001)"
+WAITS = """SELECT coalesce(wait_event, 'CPU') FROM pg_stat_activity WHERE state = 'active' AND usename = 'larkwire';
+    DO $$ BEGIN PERFORM pg_sleep(0.05), pg_stat_clear_snapshot(); END $$;"""
+STATE = """SELECT (SELECT swept FROM larkwire.ledger), pg_current_wal_lsn() - '0/0',
     (SELECT phase FROM pg_stat_progress_vacuum WHERE relid = 'larkwire.results'::regclass)"""
+
+
+@dataclass
+class Sample:
+    """The second before `at`."""
+
+    at: float
+    phase: str
+    wal: int
+    waits: list[str]
 
 
 def main() -> None:
@@ -44,18 +61,25 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=3333, help="payments a second")
     parser.add_argument("--edges", type=int, default=8)
     parser.add_argument("--calm", type=int, default=15, help="seconds until keys begin to expire")
-    parser.add_argument("--seconds", type=int, default=120, help="0 only fills the shard")
+    parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--sql", default="", help="statements to run first, such as another setting of the table")
+    parser.add_argument("--link-mbit", type=int, help="caps all traffic, as the primary's network card would")
     args = parser.parse_args()
+    if args.link_mbit and [name for _, name in socket.if_nameindex() if name.startswith(("eth", "en", "wl"))]:
+        parser.error("--link-mbit needs a network namespace of its own")
     end_cleanly_when_terminated()
     with ExitStack() as stack:
         shard = start(args, stack)
+        shard.sql(f"ALTER TABLE larkwire.results SET (autovacuum_enabled = off); {args.sql}")
         fill(args, shard)
-        if args.seconds:
-            if args.sql:
-                shard.sql(args.sql)
-            add_due_rows(args, shard)
-            measure(args, stack, shard)
+        add_due_rows(args, shard)
+    with ExitStack() as stack:
+        shard = start(args, stack)
+        keep_only_the_index_in_memory(args, shard)
+        if args.link_mbit:
+            output("tc", *f"qdisc add dev lo root tbf rate {args.link_mbit}mbit burst 256k latency 200ms".split())
+        measure(args, stack, shard)
+        shard.sql("ALTER TABLE larkwire.results SET (autovacuum_enabled = off)")
         shard.checkpoint()
 
 
@@ -109,8 +133,19 @@ def add_due_rows(args: argparse.Namespace, shard: Database) -> None:
     insert(shard, count, f"{due} + n * 1000::bigint / {count}", latest.format("record"))
     shard.checkpoint()
     shard.sql("VACUUM (INDEX_CLEANUP on) larkwire.results")
-    shard.sql(f"DELETE FROM larkwire.results WHERE settled_at < {due + 1000 - 1000 * EXPIRING // count}")
+    swept = due + 1000 - 1000 * EXPIRING // count
+    shard.sql(f"DELETE FROM larkwire.results WHERE settled_at < {swept}; UPDATE larkwire.ledger SET swept = {swept}")
     shard.checkpoint()
+
+
+def keep_only_the_index_in_memory(args: argparse.Namespace, shard: Database) -> None:
+    """As on a real shard, rows that expire have to be read from the disk."""
+    shard.sql("CREATE EXTENSION IF NOT EXISTS pg_prewarm")
+    shard.checkpoint()
+    shard.on_each_node("SELECT pg_prewarm('larkwire.results_pkey')")
+    for path in (args.folder / "node0/disk/data/base").glob("*/*"):
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def insert(shard: Database, count: int, settled_at: str, record: str) -> None:
@@ -121,25 +156,33 @@ def insert(shard: Database, count: int, settled_at: str, record: str) -> None:
 def measure(args: argparse.Namespace, stack: ExitStack, shard: Database) -> None:
     gather = ["ledger", "gather", f"--ledger={shard.url}", "--listen=127.0.0.1:0"]
     address(spawn(stack, args.programs / "larkwire", *gather))
-    samples: list[tuple[float, str, int]] = []
+    samples: list[Sample] = []
     with ThreadPoolExecutor() as pool:
         paying = pool.submit(pay, args, shard, args.rate, WARM_UP + args.seconds)
-        swept = shard.sql(SAMPLE).split("|")[0]
+        swept = shard.sql(STATE).split("|")[0]
         while not paying.done():
-            time.sleep(1)
-            before, (swept, wal, vacuum) = swept, shard.sql(SAMPLE).split("|")
-            samples.append((time.time(), vacuum or ("expiry" if swept != before else "calm"), int(wal)))
+            waits = shard.sql(WAITS * 20).split()
+            before, (swept, written, vacuum) = swept, shard.sql(STATE).split("|")
+            phase = "vacuum" if vacuum else "expiry" if swept != before else "calm"
+            if phase == "calm" and samples and samples[-1].phase == "expiry":
+                shard.sql(START_A_VACUUM)
+            samples.append(Sample(time.time(), phase, int(written), waits))
     began, payments = paying.result()
-    since = began + WARM_UP
-    samples = [sample for sample in samples if sample[0] < since + args.seconds]
-    wal_before = max(wal for at, _, wal in samples if at < since)
-    for phase, group in groupby((sample for sample in samples if sample[0] > since), key=lambda sample: sample[1]):
-        *_, (until, _, wal) = group
-        if waits := sorted(took for due, took in payments if since <= began + due < until):
-            figures = [round(waits[(len(waits) - 1) * share // 100], 1) for share in (50, 99, 100)]
-            rate = round((wal - wal_before) / (until - since) / 1e6)
-            print(json.dumps({"phase": phase, "s": round(until - since), "p50_p99_max_ms": figures, "wal_mb_s": rate}))
-        since, wal_before = until, wal
+    last = [sample for sample in samples if sample.at < began + WARM_UP][-1]
+    measured = [sample for sample in samples if last.at < sample.at < began + WARM_UP + args.seconds]
+    for phase, group in groupby(measured, key=lambda sample: sample.phase):
+        own = list(group)
+        took = sorted(took for due, took in payments if last.at <= began + due < own[-1].at)
+        seconds = own[-1].at - last.at
+        figures = {
+            "phase": phase,
+            "s": round(seconds),
+            "p50_p99_max_ms": [round(took[(len(took) - 1) * share // 100], 1) for share in (50, 99, 100)],
+            "wal_mb_s": round((own[-1].wal - last.wal) / seconds / 1e6),
+            "waits": dict(Counter(wait for sample in own for wait in sample.waits).most_common(4)),
+        }
+        print(json.dumps(figures))
+        last = own[-1]
 
 
 def pay(args: argparse.Namespace, shard: Database, rate: int, seconds: int) -> tuple[float, list[tuple[float, float]]]:

@@ -281,7 +281,8 @@ class Member:
         return f"{self.node.host}:{port + self.shard}"
 
     def start(self) -> None:
-        self.patroni.start([program(str(PATRONI / "patroni")), str(self.conf)], USER, self.environment())
+        program(str(PATRONI / "patroni"))
+        self.patroni.start([str(self.node.folder / "bin/larkwire-patroni"), str(self.conf)], USER, self.environment())
 
     def environment(self) -> dict[str, str]:
         path = os.pathsep.join([str(self.node.folder / "bin"), str(PATRONI), os.defpath])

@@ -2,12 +2,12 @@
 
 use std::fmt;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
 
 use crate::claimant::Claimant;
+use crate::clock::Moment;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::letter::Recipient;
@@ -52,10 +52,6 @@ pub struct Tenure {
     token: Token,
     confirmed: Moment,
 }
-
-/// By two clocks, since one stands still while its machine is suspended, and the other can be set back.
-#[derive(Clone, Copy)]
-struct Moment(Instant, SystemTime);
 
 /// Where a result's response is to be found.
 #[derive(Clone, Copy, Debug)]
@@ -182,7 +178,7 @@ impl Tenure {
     /// process for dead.
     pub async fn holds(&mut self) -> bool {
         for _ in 0..READINGS {
-            if self.confirmed.is_recent() {
+            if self.confirmed.age() < UNCONTESTED {
                 break;
             }
             let asked = Moment::now();
@@ -193,23 +189,13 @@ impl Tenure {
                 _ => return false,
             }
         }
-        self.confirmed.is_recent()
+        self.confirmed.age() < UNCONTESTED
     }
 }
 
 impl fmt::Debug for Tenure {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.debug_struct("Tenure").finish_non_exhaustive()
-    }
-}
-
-impl Moment {
-    fn now() -> Self {
-        Self(Instant::now(), SystemTime::now())
-    }
-
-    fn is_recent(self) -> bool {
-        self.0.elapsed().max(self.1.elapsed().unwrap_or_default()) < UNCONTESTED
     }
 }
 

@@ -10,6 +10,7 @@
 use std::time::{Duration, SystemTime};
 
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 /// A ledger's identity and a reading of its clock. A caller repeats it to say when it first tried.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +28,10 @@ pub(crate) struct Mark {
     pub(crate) run: i64,
     pub(crate) sequence: i64,
 }
+
+/// By two of this machine's clocks, since one stands still while it is suspended, and the other can be set back.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment(Instant, SystemTime);
 
 /// How often each process reports that it is alive, and moves the clock if nobody else has.
 pub(crate) const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -77,6 +82,16 @@ impl Stamp {
 
     pub(crate) fn millis(self) -> i64 {
         millis(Duration::from_secs(self.time))
+    }
+}
+
+impl Moment {
+    pub(crate) fn now() -> Self {
+        Self(Instant::now(), SystemTime::now())
+    }
+
+    pub(crate) fn age(self) -> Duration {
+        self.0.elapsed().max(self.1.elapsed().unwrap_or_default())
     }
 }
 

@@ -102,7 +102,7 @@ async fn the_runbook_replaces_a_regions_shards_under_running_edges() {
         shell.args(["-ec", &step(number)]).current_dir(stage.file("")).kill_on_drop(true);
         shell.env("PATH", format!("{}:{}", program.display(), std::env::var("PATH").unwrap()));
         shell.envs([("LARKWIRE_LEDGER", &*list), ("NEW_LIST", &new_list), ("EDGES", &admins.join(" "))]);
-        let output = shell.env("no_proxy", "*").output().await.unwrap();
+        let output = shell.env("HOST", "localhost").env("no_proxy", "*").output().await.unwrap();
         assert!(output.status.success(), "step {number}: {}", text(&output.stderr));
         assert_that_others_pay(&stage, &edges).await;
     };
@@ -111,7 +111,7 @@ async fn the_runbook_replaces_a_regions_shards_under_running_edges() {
     point(&lost.host, &new).await;
     follow(5).await;
     assert_eq!(pay(&stage, &edges[0], &paid).await, 412);
-    let export = format!("key,host\n{kept},localhost\n{paid},localhost\n{refused},localhost\n");
+    let export = format!("{kept}\n{paid}\n{refused}\n");
     std::fs::write(stage.file("paid.csv"), export).unwrap();
     follow(6).await;
     follow(7).await;

@@ -4,6 +4,7 @@ mod canonical;
 pub(crate) mod coding;
 mod contract;
 mod credentials;
+mod document;
 mod grpc;
 mod incidental;
 mod keyed;

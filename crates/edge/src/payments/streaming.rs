@@ -13,10 +13,10 @@ use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, BodyStream, StreamBody};
 use larkwire_runtime::{Body, Error, ErrorKind, Outcome, semantics};
 use larkwire_server::Hold;
-use serde::de::IgnoredAny;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use super::document::{Document, MAX_INSPECTED_BYTES};
 use super::marks::Marks;
 use super::stored::MAX_STORED_BYTES;
 use super::turns::Lane;
@@ -39,8 +39,6 @@ const STREAM_TYPES: [&str; 7] =
     ["event-stream", "grpc", "json-seq", "jsonl", "ndjson", "stream+json", "x-mixed-replace"];
 /// How large a buffer is kept for a response that is too long to be stored.
 const PASSING_BYTES: usize = 16 * 1024;
-/// The most that is kept of JSON that only a close ends, and that it or a stored gRPC-Web body is decoded to.
-const MAX_INSPECTED_BYTES: usize = 4 << 20;
 
 /// The way back to the client.
 pub(super) struct Reply {
@@ -108,7 +106,7 @@ impl Reply {
         let is_unframed = ending == Ending::ByClose;
         let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
         let framing = grpc::Framing::of(head.headers());
-        let mut json = (is_unframed && is_json).then(Vec::new);
+        let mut json = (is_unframed && is_json).then(|| Box::new(Document::new(self.share.clone())));
         let codings = coding::applied(head.headers());
         let mut last_frame = grpc::LastFrame::of(head.headers());
         // The connection cuts a download that stalls, and alone can tell that from a slow link. It waits long for a stream.
@@ -132,7 +130,9 @@ impl Reply {
                         total += piece.len();
                         data.extend_from_slice(&piece);
                         json.take_if(|_| total > MAX_INSPECTED_BYTES);
-                        json.iter_mut().for_each(|json| json.extend_from_slice(&piece));
+                        if let Some(json) = &mut json {
+                            Box::pin(json.push(piece.clone())).await;
+                        }
                         if codings.is_empty() {
                             last_frame.iter_mut().for_each(|last| last.follow(&piece));
                         }
@@ -145,7 +145,7 @@ impl Reply {
                 Some(Some(Err(_))) => return Err(Refusal::BACKEND_FAILED),
             }
             let held = data.capacity()
-                + json.as_ref().map_or(0, Vec::capacity)
+                + json.as_ref().map_or(0, |json| json.held_bytes())
                 + last_frame.as_ref().map_or(0, grpc::LastFrame::held_bytes);
             self._held = self.share.count(held);
             if total > MAX_STORED_BYTES {
@@ -175,8 +175,7 @@ impl Reply {
         let mut in_body = HeaderMap::new();
         if is_unframed && !is_bare_refusal {
             let json = json.ok_or(Refusal::UNFRAMED)?;
-            let is_whole = lane.await.run(move || is_one_json_document(&codings, json.into())).await;
-            if !matches!(is_whole, Ok(true)) {
+            if !Box::pin(json.proves_whole(codings, lane.await)).await {
                 return Err(Refusal::UNFRAMED);
             }
         } else if let (None, Some(mut last)) = (&status, last_frame) {
@@ -288,13 +287,6 @@ impl Reply {
 fn has_type(head: &Response<()>, names: &[&str]) -> bool {
     let kind = head.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
     kind.map(str::to_ascii_lowercase).is_some_and(|kind| names.iter().any(|name| kind.contains(name)))
-}
-
-/// An object or an array shows its own end, which no part of one does.
-fn is_one_json_document(codings: &[Vec<u8>], data: Bytes) -> bool {
-    let text = coding::decode(codings, data, MAX_INSPECTED_BYTES).unwrap_or_default();
-    matches!(text.trim_ascii_start(), [b'{' | b'[', ..])
-        && serde_json::from_slice::<IgnoredAny>(&text).is_ok()
 }
 
 fn broken() -> Body {

@@ -12,6 +12,7 @@ use tokio::time::sleep;
 use crate::http2::Backend;
 use crate::payments::status_query;
 use crate::support::{Exchange, Mock, Site, connect, eventually, next_data, one_route, payment, soon, with};
+use crate::whole_bodies::spooled_bytes;
 
 const PATIENT: &str = "running_wait = '1h'";
 const EVENTS: &str =
@@ -175,6 +176,32 @@ async fn a_response_that_only_a_close_ends_is_a_doubt_unless_it_shows_its_own_en
         assert_eq!(first.status() == 201 && first.into_body().collect().await.is_ok(), is_whole, "{body}");
         let retry = if is_whole { (201, Some(Replayed)) } else { (502, Some(Unknown)) };
         assert_eq!(site.ask(payment()).await.gist(), retry, "{body}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_json_response_awaits_its_close_in_the_spool_or_else_in_memory() {
+    let start = format!("[\"{}", "r".repeat(3_000_000));
+    for (budget, end) in [("100MB", "\"]"), ("100MB", "\""), ("1MB", "\"]"), ("0B", "\"]"), ("0B", "\"")] {
+        let mut backend = Mock::start();
+        let site =
+            Site::start(&format!("spool_budget = '{budget}'\n{}", one_route(&[&backend.url], PATIENT))).await;
+        let response = site.open(payment());
+        let head = "HTTP/1.0 201 \r\ncontent-type: application/json\r\n\r\n";
+        let read = async {
+            let (mut body, mut length) = (response.await.unwrap().unwrap().into_body(), 0);
+            while length < start.len() {
+                length += body.frame().await.unwrap().unwrap().into_data().unwrap().len();
+            }
+            body
+        };
+        let begun = format!("{head}{start}");
+        let (mut exchange, rest) = tokio::join!(begin(&mut backend, &begun), read);
+        assert_eq!(spooled_bytes(&site).await > 2_000_000, budget == "100MB");
+        exchange.write(end).await;
+        drop(exchange);
+        assert_eq!(rest.collect().await.is_ok(), end.ends_with(']'), "{budget}");
+        site.metric("larkwire_spool_bytes 0").await;
     }
 }
 

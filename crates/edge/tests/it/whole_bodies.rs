@@ -31,7 +31,7 @@ async fn site_with(settings: &str, rules: &str) -> (Site, Mock) {
     (Site::start(&format!("{settings}\n{}", one_route(&[&backend.url], rules))).await, backend)
 }
 
-async fn spooled_bytes(site: &Site) -> u64 {
+pub(crate) async fn spooled_bytes(site: &Site) -> u64 {
     let metrics = site.admin("/metrics").await;
     metrics.lines().find_map(|line| line.strip_prefix("larkwire_spool_bytes ")).unwrap().parse().unwrap()
 }

@@ -32,7 +32,7 @@ pub use self::location::{check_location, default_path, join_locations};
 pub(crate) use self::location::{check_one_location, is_file, is_postgres, locations, state_folder};
 pub use self::postgres::Gatherer;
 use crate::charter::Membership;
-use crate::clock::{Mark, View};
+use crate::clock::{Mark, Moment, View};
 use crate::{Error, random, record};
 
 /// The version of the tables and of the records in them.
@@ -87,6 +87,7 @@ pub(crate) struct Site {
 /// How a batch ended. It is for [`Session::conclude`].
 pub(crate) struct Reply {
     header: Header,
+    sent: Moment,
     answer: Result<Answer, Error>,
 }
 
@@ -153,6 +154,7 @@ impl Session {
         self.header.spare_identity = random::identity();
         let header = self.header;
         self.header.follows = true;
+        let sent = Moment::now();
         let pending = match &mut self.store {
             Store::Sqlite(store) => ready(store.commit(&header, &ops)).boxed(),
             Store::Postgres(store) => {
@@ -161,20 +163,22 @@ impl Session {
             #[cfg(any(test, feature = "simulation"))]
             Store::Simulated(link) => link.send(header, ops),
         };
-        pending.map(move |answer| Reply { header, answer })
+        pending.map(move |answer| Reply { header, sent, answer })
     }
 
     /// The second half. Give it the replies in order, and after an error drop those that are outstanding.
     pub(crate) fn conclude(
         &mut self,
-        Reply { header, answer }: Reply,
+        Reply { header, sent, answer }: Reply,
     ) -> Result<(Seen, Vec<Outcome>), Error> {
         let result = answer.and_then(|answer| self.learn(&header, answer));
         if result.is_err() || header.sequence == self.header.sequence {
             self.header.follows = false;
         }
-        if let (Err(_), Store::Postgres(store)) = (&result, &mut self.store) {
-            store.disconnect();
+        match (&result, &mut self.store) {
+            (Ok((seen, _)), Store::Postgres(store)) => store.note_commit(seen.batch, sent),
+            (Err(_), Store::Postgres(store)) => store.disconnect(),
+            _ => {}
         }
         result
     }

@@ -79,6 +79,31 @@ async fn it_is_replaced_too_if_patroni_takes_those_hosts_for_proxies() {
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn it_is_replaced_too_if_each_node_prefers_its_own_etcd_and_the_lost_one_led() {
+    const LEADER: &str = "
+import pathlib, sys, nodes
+cluster = nodes.Cluster.load(pathlib.Path(sys.argv[1]))
+def ask(node, call, body='{}'):
+    return nodes.fetch(f'http://{node.host}:{nodes.ETCD}/v3/maintenance/{call}', body.encode(), 10)
+def hand_over():
+    status = ask(cluster.nodes()[int(sys.argv[2])], 'status')
+    own = status.get('header', {}).get('member_id')
+    if not own or status.get('leader') != own:
+        for node in cluster.nodes():
+            ask(node, 'transfer-leadership', f'{{\"targetID\": \"{own}\"}}')
+        raise nodes.ClusterError('another etcd leads')
+nodes.retry(hand_over, 60)
+";
+    let run = Run::start(&["--direct"]).await;
+    let primary = run.ask("primary").await;
+    run.run_in_rig(LEADER, &primary).await;
+    kill(run.process("etcd", &primary), Signal::SIGSTOP).unwrap();
+    run.survive(&["pause", &primary]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn standbys_end_a_primarys_lease_only_if_none_of_them_hears_it() {
     const ENDED: &str = "ending the lease";
     let run = Run::start(&[]).await;

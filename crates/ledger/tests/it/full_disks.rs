@@ -58,6 +58,23 @@ async fn a_low_primary_keeps_the_lead_until_its_successor_would_have_a_follower(
 
 #[tokio::test]
 #[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
+async fn a_primary_that_can_commit_nothing_gives_way_beside_a_low_standby() {
+    let run = Run::start(&["--disk-mb=300"]).await;
+    let [primary, low, healthy] = run.roles().await;
+    // The payments that follow need no further file, so the primary does not crash.
+    run.admin(&primary).await.batch_execute("SELECT pg_switch_wal()").await.unwrap();
+    run.until_resumed(Instant::now(), "a new WAL file").await;
+    fill_but_for(&run, &low, 38).await;
+    let is_replaced = run.first_to_log("established timeline");
+    run.cluster(&["fill", &primary]).await;
+    assert_eq!(is_replaced.await, healthy);
+    assert!(run.log_of(&primary).contains("giving the key"));
+    run.until_resumed(Instant::now(), "the election").await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni and root; run crates/ledger/cluster/test.sh"]
 async fn a_candidate_whose_disk_fills_spends_its_reserve_and_hands_its_wal_to_a_node_with_room() {
     let run = Run::start(&["--disk-mb=300"]).await;
     let [primary, full, behind] = run.roles().await;

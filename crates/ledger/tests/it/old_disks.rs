@@ -47,6 +47,22 @@ async fn a_primary_that_returns_after_its_successor_with_an_old_or_an_empty_disk
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn nothing_is_lost_if_the_standbys_stop_during_a_failover_and_an_old_primary_is_first_back() {
+    let run = Run::start(&[]).await;
+    let [primary, standbys @ ..] = run.roles().await;
+    run.survive(&["save", &primary]).await;
+    for node in [&primary, &standbys[0], &standbys[1]] {
+        run.cluster(&["kill", node]).await;
+    }
+    run.cluster(&["restore", &primary]).await;
+    run.cluster(&["start", &primary]).await;
+    run.cluster(&["start", &standbys[0]]).await;
+    run.survive(&["start", &standbys[1]]).await;
+    run.check().await;
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn an_old_primary_that_is_first_back_after_every_node_has_stopped_does_not_lead() {
     let run = Run::start(&[]).await;
     let [primary, standbys @ ..] = run.roles().await;

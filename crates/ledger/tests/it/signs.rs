@@ -120,3 +120,25 @@ async fn a_copy_that_0_5_0_has_noticed_counts_as_confirmed_and_refuses_earlier_h
     assert_eq!(refusal(&edge, &waiting).await, Status::WrongLedger);
     pay(&edge, &attempt("undated")).await;
 }
+
+/// The gap is the server's alone, as if its clock had jumped forward while it was down.
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_running_edge_sees_through_a_clock_that_jumps_at_a_crash_unless_its_commits_are_gone() {
+    for is_backup in [false, true] {
+        let server = Postgres::start(&[]);
+        let edge = open(&server.url()).await;
+        pay(&edge, &attempt("paid")).await;
+        let loss = if is_backup { "UPDATE larkwire.runs SET sequence = 1;" } else { "" };
+        let jump = format!("{loss} UPDATE larkwire.ledger SET ticked_at = ticked_at - {}", 2 * HOUR);
+        server.crash();
+        // The edge does not reach it on this port.
+        server.run(&["port=1555"]);
+        let aside = connect(&server.url().replace(&PORT.to_string(), "1555")).await;
+        aside.batch_execute(&jump).await.unwrap();
+        server.crash();
+        server.run(&[]);
+        edge.flush().await.unwrap();
+        assert_eq!(edge.has_lost_commits(), is_backup);
+    }
+}

@@ -11,17 +11,16 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from threading import Timer
 from typing import Any
-from urllib.parse import urlparse
 
 import psutil
 from patroni import psycopg
 from patroni.config import Config
 from patroni.dcs import get_dcs
-from patroni.dcs.etcd3 import Etcd3
 from patroni.request import PatroniRequest
 from urllib3.exceptions import HTTPError
 
 from . import shape
+from .etcd_client import OwnEtcd, own_first, own_url, send_at_once
 from .register import Register
 
 # Patroni's client shares it out among etcd's hosts, and gives each at least a second.
@@ -66,6 +65,8 @@ class Node(Settings):
         super().__init__(patroni, folder)
         refuse(shape.faults_of_settings(self.config))
         self.members = shape.members_of(self.config)
+        send_at_once()
+        self.own_etcd = OwnEtcd(own_url(self.config["etcd3"]))
         self.register = Register(self.connect_to_dcs(), self.members)
         self.rest = PatroniRequest(self.config)
 
@@ -74,7 +75,6 @@ class Node(Settings):
         # As for patronictl, it has no name and no lease.
         settings = {**self.config.copy(), "name": "", "patronictl": True, "retry_timeout": DCS_TIMEOUT_SECONDS}
         settings["etcd3"] = own_first(settings["etcd3"])
-        Etcd3.set_socket_options = send_at_once
         while self.patroni.is_running():
             try:
                 return get_dcs(settings)
@@ -129,23 +129,6 @@ class Node(Settings):
 
     def status(self, member: Any) -> Any:
         return json.loads(self.rest(member, timeout=1, retries=0).data)
-
-
-def send_at_once(
-    dcs: Etcd3, line: socket.socket, options: Any, usual: Callable[..., None] = Etcd3.set_socket_options
-) -> None:
-    """Patroni's client leaves Nagle's algorithm on, and sends a head and a body apart. Each call would take 40 ms."""
-    usual(dcs, line, options)
-    line.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-
-
-def own_first(etcd: dict[str, Any]) -> dict[str, Any]:
-    """With a `url` beside the `hosts`, the guard begins there. Otherwise it first asks any host, even a lost one."""
-    if not etcd.get("url") or not isinstance(etcd.get("hosts"), list):
-        return etcd
-    hosts = [urlparse(url).netloc for url in dict.fromkeys([etcd["url"], *etcd["hosts"]])]
-    rest = {name: value for name, value in etcd.items() if name != "url"}
-    return {**rest, "protocol": urlparse(etcd["url"]).scheme, "hosts": hosts, "use_proxies": True}
 
 
 def refuse(faults: Iterable[str]) -> None:

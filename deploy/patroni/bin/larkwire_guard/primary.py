@@ -10,7 +10,7 @@ from patroni.psycopg import Error, quote_ident
 from .folder import mark_as_native
 from .node import ON_TRIAL, READ_ONLY, TIMELINE, WRITE_WAL, Node, log
 from .register import View
-from .room import IS_FULL, is_full, spend_reserve
+from .room import IS_FULL, has_run_out, is_full, spend_reserve
 from .rules import Duty, Position
 from .trust import IS_TRUSTED, THIS_RUN, Trust
 
@@ -22,7 +22,7 @@ STATE = f"""
         (SELECT json_object_agg(application_name, replay_lsn - '0/0') FROM pg_stat_replication WHERE replay_lsn > '0/0')
     WHERE NOT pg_is_in_recovery()
 """
-VOTES_AND_HAS_ROOM = f"SELECT pg_is_in_recovery() AND {IS_TRUSTED} AND NOT {IS_FULL}"
+VOTES_AND_HAS_ROOM = f"SELECT pg_is_in_recovery() AND {IS_TRUSTED}, NOT {IS_FULL}"
 
 
 class Primary:
@@ -101,18 +101,22 @@ class Primary:
             self.node.register.note(view, Position(timeline, lsn))
 
     def give_way_if_full(self, view: View) -> bool:
-        """Only if the other two can elect a successor by themselves, and both can write: a commit takes two disks."""
+        """Only if the other two can elect a successor by themselves, and both have room: a commit takes two disks.
+
+        A primary that can commit nothing has nothing to lose, so for that a follower may be low on room.
+        """
         node = self.node
         others = [view.member(name) for name in sorted(view.members - {node.name})]
         if not is_full(node.data) or view.is_paused or not all(others):
             return False
         try:
-            if not all(node.ask(member, VOTES_AND_HAS_ROOM)[0] for member in others):
-                return False
+            votes, has_room = zip(*(node.ask(member, VOTES_AND_HAS_ROOM) for member in others), strict=True)
         except Error:
             return False
-        for member in others:
-            if not member.nofailover:
+        if not all(votes) or not (all(has_room) or has_run_out(node.data)):
+            return False
+        for member, is_fit in zip(others, has_room, strict=True):
+            if is_fit and not member.nofailover:
                 log.warning("giving the key to %s, since this node's disk is full", member.name)
                 spend_reserve(node.data)
                 return node.register.give_key(view, member)

@@ -15,6 +15,7 @@ RESERVE, FULL = ".larkwire-reserve", ".larkwire-full"
 RESERVE_BYTES = 2 << 20
 # A failover takes two new WAL files on the successor and on its follower: that of the fork, and that of the trial.
 ROOM_BYTES = 40 << 20
+LAST_BYTES = 1 << 20
 
 IS_FULL = f"(pg_stat_file('{FULL}', true)).size IS NOT NULL"
 
@@ -57,6 +58,11 @@ def is_full(data: Path) -> bool:
     return (data / FULL).exists()
 
 
+def has_run_out(data: Path) -> bool:
+    """Whether no table can grow, so that commits fail. A disk that is only low still takes them."""
+    return shutil.disk_usage(data).free < LAST_BYTES or not takes_a_file(data)
+
+
 def spend_reserve(data: Path, keep: int = 0) -> None:
     """Only for an election, or whatever has filled the disk would take this too."""
     with suppress(FileNotFoundError):
@@ -75,7 +81,11 @@ def can_write(data: Path) -> bool:
     spent = RESERVE_BYTES - sum((data / name).stat().st_size for name in (RESERVE, FULL) if (data / name).exists())
     if min(shutil.disk_usage(data).free - spent, shutil.disk_usage(data / "pg_wal").free) < ROOM_BYTES:
         return False
-    # A user's quota, or the last inode, shows only to one who tries.
+    return takes_a_file(data)
+
+
+def takes_a_file(data: Path) -> bool:
+    """A user's quota, or the last inode, shows only to one who tries."""
     try:
         with TemporaryFile(buffering=0, prefix=".larkwire-probe", dir=data) as probe:
             probe.write(b"?")

@@ -42,8 +42,9 @@ class Sentry:
         # When the holder of that revision of the key last answered, or was first seen.
         self.key_revision = 0
         self.answered = time.monotonic()
-        # It is set while that holder's server takes no session.
+        # It is set while that holder's server ends or refuses sessions. One that is silent does neither.
         self.is_shut = Event()
+        self.patroni_failed = 0.0
         # When this node or its way to the leader last stalled.
         self.stalled = time.monotonic()
 
@@ -57,15 +58,17 @@ class Sentry:
         view = self.node.register.last_view
         if not (view and (leader := self.leader(view))):
             return 0.1
+        asked = time.monotonic()
         try:
             with self.node.session(leader) as run:
                 for _ in range(PINGS_A_SESSION):
                     if view.key_revision != self.node.register.last_key_revision:
                         break
+                    asked = time.monotonic()
                     run(PING)
                     self.hear(view)
         except psycopg.Error:
-            if view.key_revision == self.key_revision:
+            if view.key_revision == self.key_revision and time.monotonic() - asked < SUSPECT_SECONDS:
                 self.is_shut.set()
             return 0.1
         return 0
@@ -109,9 +112,13 @@ class Sentry:
         return is_due and asked.candidate in (None, "", self.node.name)
 
     def has_patroni(self, leader: Any) -> bool:
+        """A silent one takes a second to ask, so its failure counts for a moment, in which the rest may fall into place."""
+        if self.answered < self.patroni_failed and time.monotonic() - self.patroni_failed < SUSPECT_SECONDS:
+            return False
         try:
             self.node.status(leader)
         except HTTPError:
+            self.patroni_failed = time.monotonic()
             return False
         return True
 
@@ -145,6 +152,7 @@ def hear_voters(node: Node, view: View) -> dict[str, tuple[int, float | None]] |
 def take_key(node: Node, view: View, reason: str) -> None:
     """The election passes it on if another node holds more."""
     me = view.member(node.name)
+    node.own_etcd.await_leader(node.register.dcs._client)
     if not view.is_paused and not me.nofailover and node.register.give_key(view, me):
         log.warning(reason)
     node.register.read()

@@ -12,7 +12,8 @@
 
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use super::LOCK_SCHEMA;
+use super::{AS_THE_OWNER, LOCK_SCHEMA};
+use crate::clock::{self, Mark, Moment};
 use crate::signs::{self, IS_A_COPY, LONGEST_GAP, MAY_BE_A_BACKUP};
 use crate::store::{FORMAT, FORMER_FORMAT};
 
@@ -35,8 +36,6 @@ const SERVER_RUN: &str =
     "(SELECT extract(epoch FROM pg_postmaster_start_time()) || ' ' || oid FROM pg_database
     WHERE datname = current_database())";
 
-const AS_THE_OWNER: &str = "PERFORM set_config('role', tableowner, true) FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger'";
-
 /// How a client knows the ledger, and what follows if the ledger has restarted and knows none of that.
 #[derive(Clone, Default)]
 pub(super) struct Addresses {
@@ -44,6 +43,8 @@ pub(super) struct Addresses {
     pub(super) hashes: Vec<i64>,
     /// It declares a copy. Otherwise it leaves that to the next client, since an operator may come by any tunnel.
     pub(super) are_judged: bool,
+    /// Its last confirmed batch, and when it sent that. A store that has it is no older, whatever its clock says.
+    pub(super) last_commit: Option<(Mark, Moment)>,
 }
 
 /// Notes that the ledger is here, and declares the loss if it was elsewhere.
@@ -118,7 +119,13 @@ fn look_for_a_dump() -> String {
     )
 }
 
-fn look_at_places(Addresses { hashes, are_judged }: &Addresses) -> String {
+fn look_at_places(Addresses { hashes, are_judged, last_commit }: &Addresses) -> String {
+    let is_recent = match last_commit {
+        Some((Mark { run, sequence }, sent)) if clock::millis(sent.age()) < LONGEST_GAP => {
+            format!("EXISTS (SELECT FROM larkwire.runs WHERE id = {run} AND sequence >= {sequence})")
+        }
+        _ => "false".into(),
+    };
     let if_unknown_format = if_unknown_format();
     let begin_writing = begin_writing();
     let declare = declare_a_copy();
@@ -166,7 +173,7 @@ fn look_at_places(Addresses { hashes, are_judged }: &Addresses) -> String {
                 INSERT INTO larkwire.unbroken VALUES (true);
                 -- With standbys, an election decides which disk is current. Only an edge gives a ledger a retention.
                 UPDATE larkwire.ledger SET is_lost = true
-                    WHERE larkwire.wall() - ticked_at > {LONGEST_GAP} AND retention > 0
+                    WHERE larkwire.wall() - ticked_at > {LONGEST_GAP} AND retention > 0 AND NOT {is_recent}
                         AND current_setting('synchronous_standby_names') = '';
                 PERFORM set_config('larkwire.has_gap', FOUND::text, true);
             END IF;

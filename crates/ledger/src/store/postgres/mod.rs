@@ -30,11 +30,18 @@ use self::servers::Servers;
 pub(super) use self::target::{name, url_in};
 use super::{Batch, Dump, FORMAT, FORMER_FORMAT, IfMissing, Pending, Site, Upgrade};
 use crate::Error;
+use crate::clock::{Mark, Moment};
 
-pub(crate) const SCHEMA: &str = concat!(include_str!("schema.sql"), include_str!("functions.sql"));
+pub(crate) const SCHEMA: &str =
+    concat!(include_str!("schema.sql"), include_str!("vacuum.sql"), include_str!("functions.sql"));
+/// A vacuum against wraparound keeps these out for as long as it runs. A migration then does without them.
+const VACUUM_SETTINGS: &str = include_str!("vacuum.sql");
 const FUNCTIONS: &str = include_str!("functions.sql");
 /// Processes that make tables take turns. The lock's number spells "larkwire".
 pub(crate) const LOCK_SCHEMA: &str = "PERFORM pg_advisory_xact_lock(x'6c61726b77697265'::bigint)";
+
+/// It lasts until the end of the transaction.
+const AS_THE_OWNER: &str = "PERFORM set_config('role', tableowner, true) FROM pg_tables WHERE schemaname = 'larkwire' AND tablename = 'ledger'";
 
 pub(super) struct Postgres {
     servers: Servers,
@@ -99,6 +106,10 @@ impl Postgres {
     /// One try at [`Session::upgrade`](super::Session::upgrade). It holds up batches for as long as one commit takes.
     pub(super) async fn upgrade(&mut self) -> Result<Upgrade, Error> {
         let connection = self.servers.connect_to_primary().await?;
+        let pace_vacuums = format!(
+            "DO $$ BEGIN {AS_THE_OWNER}; {VACUUM_SETTINGS} EXCEPTION WHEN lock_not_available THEN END $$"
+        );
+        connection.query(&pace_vacuums).await?;
         let survey =
             format!("SELECT format, ({}) FROM larkwire.ledger", super::last_unnoted("larkwire.runs"));
         let row = connection.query(&survey).await?.pop().ok_or(Error::Damaged)?;
@@ -108,8 +119,7 @@ impl Postgres {
             let sql = format!(
                 "DO $upgrade$ BEGIN
                     {LOCK_SCHEMA};
-                    PERFORM set_config('role', tableowner, true) FROM pg_tables
-                        WHERE schemaname = 'larkwire' AND tablename = 'ledger';
+                    {AS_THE_OWNER};
                     LOCK TABLE larkwire.runs IN SHARE ROW EXCLUSIVE MODE;
                     UPDATE larkwire.ledger SET format = {FORMAT} WHERE format = {FORMER_FORMAT};
                     IF FOUND THEN
@@ -141,6 +151,10 @@ impl Postgres {
     pub(super) fn judge_address(&mut self) {
         self.servers.addresses.are_judged = true;
         self.disconnect();
+    }
+
+    pub(super) fn note_commit(&mut self, batch: Mark, sent: Moment) {
+        self.servers.addresses.last_commit = Some((batch, sent));
     }
 
     pub(super) fn disconnect(&mut self) {

@@ -44,8 +44,6 @@ CREATE TABLE larkwire.results (
     record     bytea NOT NULL
 ) WITH (
     vacuum_truncate = off,
-    autovacuum_vacuum_scale_factor = 0.05,
-    autovacuum_vacuum_cost_limit = 2000,
     -- No plan depends on statistics, and ANALYZE holds a snapshot that keeps dead rows alive everywhere.
     autovacuum_analyze_threshold = 2147483647
 );

@@ -53,7 +53,7 @@ impl Servers {
         let target = Arc::new(Target::parse(url)?);
         let watches = Arc::new(Watches::new(target.clone()));
         Ok(Self {
-            addresses: Addresses { hashes: target.addresses(), are_judged: false },
+            addresses: Addresses { hashes: target.addresses(), ..Addresses::default() },
             target,
             if_missing,
             suspect: None,
