@@ -132,12 +132,6 @@ impl Driver {
         if is_down { Err(self.failure()) } else { Ok(()) }
     }
 
-    /// The same for a key's work, which no other store can do, and which [waits out](Health::is_worth_waiting_for) a failover.
-    pub(crate) fn check_is_worth_waiting_for(&self) -> Result<(), Error> {
-        let is_worth_it = self.health.lock().is_worth_waiting_for(Instant::now(), self.options.timeout);
-        if is_worth_it { Ok(()) } else { Err(self.failure()) }
-    }
-
     pub(crate) fn is_gone(&self) -> bool {
         self.health.lock().is_gone(Instant::now())
     }

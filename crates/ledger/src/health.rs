@@ -7,9 +7,6 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::store::{Seen, Site};
 
-/// For so many timeouts an outage may be a failover, so a key's work waits for the store and goes on as it returns.
-/// After that the work fails at once.
-const TIMEOUTS_OF_HOPE: u32 = 3;
 /// An outage that has lasted this long is no failover and no restart.
 const LASTING: Duration = Duration::from_secs(60);
 /// A commit takes milliseconds. Once one is this overdue, work that has a choice of shards goes to another.
@@ -81,16 +78,6 @@ impl Health {
     /// Whether the store has been out of reach for a whole `timeout`, or waits for a person.
     pub(crate) fn is_down(&self, now: Instant, timeout: Duration) -> bool {
         matches!(self.failure, Some(Error::NeedsMigration | Error::Refuted(_))) || self.waited(now) >= timeout
-    }
-
-    /// Whether a key's work should wait for the store, which is down only for as long as a failover could explain.
-    pub(crate) fn is_worth_waiting_for(&self, now: Instant, timeout: Duration) -> bool {
-        let may_be_failing_over =
-            self.answered_at.is_some() && matches!(self.failure, None | Some(Error::Unavailable(_)));
-        !self.is_down(
-            now,
-            if may_be_failing_over { timeout.saturating_mul(TIMEOUTS_OF_HOPE) } else { timeout },
-        )
     }
 
     /// Whether the store is unlikely to be back within a client's deadline.

@@ -97,7 +97,7 @@ impl<'a> Lookup<'a> {
             }
         }
         assert!(ask.pin.allows_a_claim(), "a claim needs its handle's pin");
-        driver.check_is_worth_waiting_for()?;
+        driver.check()?;
         let note = async {
             match self.scope {
                 Scope::Shared => Ok(self.shards.note_host(shard, known.identity, self.key.host()).await?),

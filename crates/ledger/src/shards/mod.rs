@@ -171,9 +171,9 @@ impl Shards {
         Err(Error::Unavailable("the key or its shard keeps changing".into()))
     }
 
-    /// Fails at once for a shard that is down for longer than a failover takes. An answer counts only under the charter that the layout knows.
+    /// Fails at once for a shard that is known to be down. An answer counts only under the charter that the layout knows.
     pub(crate) async fn ask(&self, layout: &Layout, shard: usize, op: Op) -> Result<(View, Outcome), Halt> {
-        self.drivers[shard].check_is_worth_waiting_for()?;
+        self.drivers[shard].check()?;
         let (view, outcome) = self.drivers[shard].submit(op, IfLate::Drop).await?;
         if !layout.covers(shard, &view) {
             return Err(Halt::Outdated);

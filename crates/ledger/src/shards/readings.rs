@@ -92,7 +92,7 @@ async fn batches_with(
     {
         return Ok(Some(own));
     }
-    driver.check_is_worth_waiting_for()?;
+    driver.check()?;
     let (_, outcome) = driver.submit(Op::LastBatch(mark.run), IfLate::Drop).await?;
     Ok(outcome.into_batches()?.filter(has_mark))
 }

@@ -149,19 +149,19 @@ async fn a_key_waits_out_a_failover_and_fails_at_once_in_a_longer_outage() {
         (decision.map(|it| drop(granted(it))).is_ok(), began.elapsed().as_secs())
     };
     let outage = cut(&ways, 0..ZONES).await;
-    sleep(Duration::from_secs(9)).await;
+    sleep(Duration::from_secs(2)).await;
     tokio::spawn(sleep(Duration::from_secs(2)).map(|()| drop(outage)));
     assert_eq!(claim("held").await, (true, 2));
 
     sleep(Duration::from_secs(1)).await;
     let _outage = cut(&ways, 0..ZONES).await;
     assert_eq!(claim("in the first seconds").await, (false, 5));
-    sleep(Duration::from_secs(12)).await;
+    sleep(Duration::from_secs(1)).await;
     assert_eq!(claim("later").await, (false, 0));
 
     let [lost, abroad] = [&home, &slots(&edge)].map(|slots| draw("asked about", slots, &edge));
     assert!(!edge.is_stranded(&lost));
-    sleep(Duration::from_secs(45)).await;
+    sleep(Duration::from_secs(55)).await;
     assert!(edge.is_stranded(&lost) && !edge.is_stranded(&abroad));
     // The fault may be this edge's own.
     let _isolation = cut(&ways, ZONES..SHARDS).await;
