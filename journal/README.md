@@ -144,6 +144,10 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [resolving-names](resolving-names.md) | Why are backends' names not left to `getaddrinfo`? |
 | [one-way-take-over](one-way-take-over.md) | How does a take-over let open work finish? |
 | [last-word](last-word.md) | How does a browser hear of a write that breaks off? |
+| [real-origins](real-origins.md) | How is an origin cached that sends no `public`, or takes a token in its URLs? |
+| [purge-list](purge-list.md) | How does one purge reach every edge, and one that was away? |
+| [city-cache](city-cache.md) | How do a city's edges share a cache, and why not through a shield? |
+| [compression](compression.md) | Which levels, on which threads, and where is a compressed body kept? |
 | [guards](guards.md) | Which requests do `user`, a rate limit and the cache's `vary` cover? |
 
 ## Payments

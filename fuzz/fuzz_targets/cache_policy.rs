@@ -53,7 +53,9 @@ libfuzzer_sys::fuzz_target!(|lines: Vec<(u8, Vec<u8>)>| {
     }
     let time = SystemTime::UNIX_EPOCH + Duration::from_secs(1_800_000_000);
     let arrival = policy::Arrival { time, delay: Duration::from_millis(5) };
-    let Some(policy) = policy::Policy::of(StatusCode::OK, &fields, arrival, policy::Terms::default()) else { return };
+    let Some(policy) = policy::Policy::of(StatusCode::OK, &fields, arrival, policy::Terms::default()) else {
+        return;
+    };
 
     let control: Vec<_> = fields.values(NAMES[0]).collect();
     let control = control.join(&b',').to_ascii_lowercase();

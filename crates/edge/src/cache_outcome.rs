@@ -12,6 +12,8 @@ pub(crate) enum Outcome {
     StaleIfError,
     /// It waited for another request's fetch.
     Collapsed,
+    /// The tile's owner in the city had it, or has fetched it.
+    Neighbour,
     Revalidated,
     Miss,
     Bypass,
@@ -23,11 +25,12 @@ pub(crate) enum Outcome {
 pub(crate) struct Counts([AtomicU64; Outcome::ALL.len()]);
 
 impl Outcome {
-    pub(crate) const ALL: [Self; 7] = [
+    pub(crate) const ALL: [Self; 8] = [
         Self::Hit,
         Self::StaleWhileRevalidate,
         Self::StaleIfError,
         Self::Collapsed,
+        Self::Neighbour,
         Self::Revalidated,
         Self::Miss,
         Self::Bypass,
@@ -39,6 +42,7 @@ impl Outcome {
             Self::StaleWhileRevalidate => "stale_while_revalidate",
             Self::StaleIfError => "stale_if_error",
             Self::Collapsed => "collapsed",
+            Self::Neighbour => "neighbour",
             Self::Revalidated => "revalidated",
             Self::Miss => "miss",
             Self::Bypass => "bypass",
@@ -51,6 +55,7 @@ impl Outcome {
             Self::StaleWhileRevalidate => "larkwire; hit; detail=stale-while-revalidate",
             Self::StaleIfError => "larkwire; fwd=stale; detail=stale-if-error",
             Self::Collapsed => "larkwire; fwd=miss; collapsed",
+            Self::Neighbour => "larkwire; fwd=miss; detail=neighbour",
             Self::Revalidated => "larkwire; fwd=stale; fwd-status=304",
             Self::Miss => "larkwire; fwd=miss",
             Self::Bypass => "larkwire; fwd=bypass",

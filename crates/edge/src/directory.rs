@@ -44,6 +44,8 @@ pub(crate) struct Published {
     current: ArcSwapOption<(Directory, Option<CityId>)>,
     is_file_bad: AtomicBool,
     names: Mutex<Names>,
+    /// The other edges of its own city.
+    neighbours: watch::Sender<Vec<Address>>,
 }
 
 /// The addresses of each name in the file, and when to look it up again.
@@ -56,6 +58,10 @@ impl Served {
 
     pub(crate) fn published(&self) -> Arc<Published> {
         self.published.clone()
+    }
+
+    pub(crate) fn neighbours(&self) -> watch::Receiver<Vec<Address>> {
+        self.published.neighbours.subscribe()
     }
 
     /// As many of the names as [`MOST_OFFERED_BYTES`] hold.
@@ -171,6 +177,12 @@ impl Published {
             );
         }
         let city = file.site_of(own).map(|site| CityId::of(&site.city));
+        let others = file
+            .lines
+            .iter()
+            .filter(|line| line.address != *own && Some(CityId::of(&line.site.city)) == city);
+        let others = Vec::from_iter(others.map(|line| line.address.clone()));
+        self.neighbours.send_if_modified(|known| std::mem::replace(known, others) != *known);
         self.current.store(Some(Arc::new((directory, city))));
     }
 }

@@ -120,6 +120,7 @@ impl Edge {
         let config = config.placed()?;
         let refused = |error| StartError::TakeOver(config.listen, error);
         let workers = config.settings.worker_count();
+        let asked_at = Instant::now();
         let offered = match start {
             Start::Fresh => None,
             Start::Restart => Offered::ask(config.listen, workers, false).await.map_err(refused)?,
@@ -136,7 +137,7 @@ impl Edge {
         let (listener, admin, mut arrival) = match offered {
             None => (builder.bind(config.listen), None, None),
             Some(Offered { ports, admin, snapshot, mut arrival }) => {
-                let cached_responses = parts.cache.read_snapshot(snapshot, &config).await;
+                let cached_responses = parts.cache.read_snapshot(snapshot, &config, asked_at).await;
                 arrival.prove(&parts).await.map_err(refused)?;
                 tracing::info!(cached_responses, "taking over");
                 (builder.inherit(ports), admin, Some(arrival))
@@ -263,7 +264,7 @@ impl Edge {
         self.running.parts.install_routes(config);
         *self.running.purgers.lock() = config.purgers;
         self.running.parts.cache.follow_purges(config);
-        self.running.parts.directory.follow(config);
+        self.running.parts.follow_directory(config);
         self.running.announce();
         *current = Arc::new(config.clone());
         Ok(Vec::new())

@@ -200,6 +200,23 @@ impl Head {
         self.fields.extend(forwarding(address, host, protocol));
     }
 
+    /// A neighbour's GET, with no fields yet. Each URL comes with its target, byte for byte.
+    pub(crate) fn of_neighbour(
+        (uri, target): (Uri, Bytes),
+        rewritten: Option<(Uri, Bytes)>,
+        has_credentials: bool,
+    ) -> Self {
+        Self {
+            raw_target: Some(Box::new(RawTarget(target))),
+            rewritten: rewritten.map(|(uri, target)| {
+                let escaped = uri.path_and_query().map(|escaped| escaped.as_str().into());
+                Arc::new(Rewritten { target: target.into(), escaped })
+            }),
+            has_credentials,
+            ..Self::bare(Method::GET, uri)
+        }
+    }
+
     /// The `content-length` of `body`. An empty one has none, unless the method expects content (RFC 9110 section 8.6).
     pub(crate) fn length_to_state(&self, body: &Body) -> Option<u64> {
         let states_zero =

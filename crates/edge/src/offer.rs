@@ -45,6 +45,10 @@ impl Offer {
         }
     }
 
+    pub(crate) fn only(coding: Coding, has_credentials: bool) -> Self {
+        Self { liked: Coding::ALL.map(|it| it == coding), has_credentials, has_weak_tag: false }
+    }
+
     /// Whether the start that a request's `range` goes on from may be of compressed bytes. Only a strong tag rules that out.
     pub(crate) fn may_resume_coded(fields: &[Field]) -> bool {
         fields.values("if-range").any(|validator| !validator.starts_with(b"\""))

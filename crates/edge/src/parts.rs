@@ -72,9 +72,15 @@ impl Parts {
         };
         parts.install_routes(config);
         parts.directory.adopt_names(names);
-        parts.directory.follow(config);
+        parts.follow_directory(config);
         parts.key_rings.first_reads().await;
         Ok(parts)
+    }
+
+    /// Serves the directory of `config`, and shares the cache with the neighbours that it lists.
+    pub(crate) fn follow_directory(&self, config: &Config) {
+        self.directory.follow(config);
+        self.cache.share(config, self.directory.neighbours(), &self.metrics.backends);
     }
 
     /// Makes a worker's proxy on its own thread, as its handler of HTTP/3 and as its service over TCP.

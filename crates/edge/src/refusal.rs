@@ -33,6 +33,13 @@ macro_rules! refusals {
     };
 }
 
+impl Refusal {
+    /// Whether its verdict is that the request ran at no backend.
+    pub(crate) fn says_unprocessed(&self) -> bool {
+        matches!(self.verdict, Verdict::Invalid | Verdict::Unavailable)
+    }
+}
+
 refusals! {
     BAD_HOST: Invalid, 400, "bad_host", "Name exactly one host.";
     BAD_PATH: Invalid, 400, "bad_path", "The path has a dot segment, or spells a route's prefix in another way.";

@@ -54,6 +54,8 @@ safeguards! {
     Shareable,
     /// A default lifetime stores no unmarked answer to a request with credentials.
     Credentials,
+    /// It serves a response only to requests that match it in the fields by which it varies.
+    Variants,
     /// It serves nothing past its lifetime.
     Lifetime,
     /// A write removes its URL from it.
@@ -66,6 +68,16 @@ safeguards! {
     CatchUp,
     /// If purges have left that list unseen, it empties its cache.
     PurgeGap,
+    /// An owner lends only what the origin was asked for after the last change that the borrower knows of.
+    LoanAge,
+    /// A purge is such a change.
+    PurgeBarsLoans,
+    /// So is a write.
+    WriteBarsLoans,
+    /// So is the borrower's own start.
+    StartBarsLoans,
+    /// A read that an owner may have sent to the origin never ends as not processed.
+    LoanMayRun,
 }
 
 #[cfg(debug_assertions)]

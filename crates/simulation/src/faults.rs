@@ -33,7 +33,7 @@ enum Fault {
     FullEdgeDisk,
     LosePurgeList,
     CutEdgeOff,
-    /// From one phone, backend or store, and perhaps in one direction alone.
+    /// From one phone, backend, store or neighbour, and perhaps in one direction alone.
     CutEdgeFromOne,
     KillBackend,
     PauseBackend,
@@ -242,7 +242,12 @@ impl Fault {
             }
             Self::CutEdgeFromOne => {
                 let one = Node::Edge(e);
-                let other = pick(&[Node::Phone(p), Node::Backend(b), Node::Store(s)]);
+                let other = pick(&[
+                    Node::Phone(p),
+                    Node::Backend(b),
+                    Node::Store(s),
+                    Node::Edge((e + 1) % world.edges.len()),
+                ]);
                 for (from, to) in pick(&[&[(one, other)][..], &[(other, one)], &[(one, other), (other, one)]])
                 {
                     note!(WORLD, "nothing gets from {from} to {to}, for {length:.3?}");

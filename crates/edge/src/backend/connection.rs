@@ -44,7 +44,7 @@ pub(super) struct Dialer {
     /// The edge's end of its latest connection.
     own_address: Mutex<IpAddr>,
     manner: Mutex<Manner>,
-    /// What stands in for TCP. It carries no TLS.
+    /// What stands in for TCP.
     network: Option<Arc<dyn Network>>,
     /// Whether a backend of its pool has ended a connection over fewer resets than any may see. Tomcat does at about four.
     pub(super) minds_resets: Arc<AtomicBool>,
@@ -170,10 +170,7 @@ impl Dialer {
 
     async fn open_io(&self) -> io::Result<Io> {
         let address = match &self.endpoint.address {
-            Address::Tcp(address) => match &self.network {
-                None => *address,
-                Some(network) => return network.connect(*address).await.map(Io::Simulated),
-            },
+            Address::Tcp(address) => *address,
             Address::Unix(path) => loop {
                 match UnixStream::connect(path).await {
                     Err(error) if error.kind() == io::ErrorKind::WouldBlock => sleep(QUEUE_PAUSE).await,
@@ -182,11 +179,17 @@ impl Dialer {
             },
         };
         if !self.endpoint.scheme.tls {
-            return open_tcp(address).await.map(Io::Tcp);
+            return match &self.network {
+                None => open_tcp(address).await.map(Io::Tcp),
+                Some(network) => network.connect(address).await.map(Io::Simulated),
+            };
         }
         let Some(tls) = self.manner.lock().tls.clone() else {
             return Err(io::Error::other("the system has no roots for TLS: set the pool's `ca`"));
         };
+        if let Some(network) = &self.network {
+            return Ok(Io::Simulated(Box::new(tls.connect(|| network.connect(address)).await?)));
+        }
         let mut stream = tls.connect(|| open_tcp(address)).await?;
         // Over HTTP/2 the backend's SETTINGS show the same.
         if !self.endpoint.scheme.http2 {

@@ -19,7 +19,7 @@ use rustls::client::ResolvesClientCert;
 use rustls::pki_types::ServerName;
 use rustls::sign::CertifiedKey;
 use rustls::{AlertDescription, HandshakeKind, ProtocolVersion, SignatureScheme};
-use tokio::io::AsyncBufRead;
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -115,9 +115,10 @@ impl Tls {
         })
     }
 
-    pub(super) async fn connect<F>(&self, open_tcp: impl Fn() -> F) -> io::Result<TlsStream<TcpStream>>
+    pub(super) async fn connect<F, S>(&self, open_tcp: impl Fn() -> F) -> io::Result<TlsStream<S>>
     where
-        F: Future<Output = io::Result<TcpStream>>,
+        F: Future<Output = io::Result<S>>,
+        S: AsyncRead + AsyncWrite + Unpin,
     {
         let name = ServerName::try_from(self.name.clone()).map_err(io::Error::other)?;
         if !self.needs_full.load(Relaxed)

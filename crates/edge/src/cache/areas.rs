@@ -104,6 +104,15 @@ impl Writes {
         state.snapshot = None;
     }
 
+    /// Whether an old edge with these `areas` cached just what this one does, and had no write there.
+    pub(super) fn are_unchanged_in(&self, areas: &Areas) -> bool {
+        let own = self.0.lock().areas.clone();
+        let is_same = |(own, old): (&Arc<Area>, &Arc<Area>)| {
+            own.scope == old.scope && own.is_cached == old.is_cached && !old.is_written()
+        };
+        own.0.len() == areas.0.len() && own.0.iter().zip(&areas.0).all(is_same)
+    }
+
     /// `None` if a new edge may already store there.
     pub(super) fn begin(&self, target: &Key) -> Option<Permit> {
         let areas = self.0.lock().areas.clone();

@@ -43,6 +43,8 @@ pub(super) struct Entry {
     ages: Box<[Field]>,
     body: Bytes,
     packings: OnceLock<Arc<Packings>>,
+    /// The origin was asked for that body at this time or later, if that is known. A 304 does not move it.
+    fetched: Option<Instant>,
     policy: Policy,
     arrived: Instant,
     charge: Charge,
@@ -63,7 +65,7 @@ impl SharedHead {
     }
 
     /// `body` must be all of it. `None` if the head is not well formed, or states another length.
-    pub(super) fn with_body(self, body: Bytes) -> Option<Entry> {
+    pub(super) fn with_body(self, body: Bytes, fetched: Option<Instant>) -> Option<Entry> {
         let Self { status, mut fields, policy, arrived, charge } = self;
         if status != StatusCode::NO_CONTENT && !fields.has("content-length") {
             fields.push(Field::new("content-length", body.len().to_string()));
@@ -74,7 +76,7 @@ impl SharedHead {
             return None;
         }
         let packings = OnceLock::new();
-        Some(Entry { status, head: Arc::new(head), ages, body, packings, policy, arrived, charge })
+        Some(Entry { status, head: Arc::new(head), ages, body, packings, fetched, policy, arrived, charge })
     }
 }
 
@@ -90,7 +92,9 @@ impl Entry {
             .at_least_as_old_as(Duration::from_micros(record.initial_age_us));
         let mut head = SharedHead::new(status, &fields, policy, room).ok()?;
         head.arrived = head.arrived.checked_sub(record.stored_for())?;
-        head.with_body(room.adopt(Bytes::copy_from_slice(body)).ok()?)
+        let fetched =
+            record.fetched_ago_us.and_then(|ago| Instant::now().checked_sub(Duration::from_micros(ago)));
+        head.with_body(room.adopt(Bytes::copy_from_slice(body)).ok()?, fetched)
     }
 
     /// All of its record but the key.
@@ -102,6 +106,7 @@ impl Entry {
             stored_for_us: self.arrived.elapsed().as_micros() as u64,
             initial_age_us: self.policy.age_after(Duration::ZERO).as_micros() as u64,
             body_bytes: self.body.len() as u32,
+            fetched_ago_us: self.fetched.map(|fetched| fetched.elapsed().as_micros() as u64),
             takes_unmarked: terms.takes_unmarked,
             default_lifetime_us: terms.default_lifetime.map(|lifetime| lifetime.as_micros() as u64),
             ..Record::default()
@@ -128,7 +133,7 @@ impl Entry {
 
     /// For one whose body is that of `earlier`.
     pub(super) fn succeeding(self, earlier: &Self) -> Self {
-        Self { packings: earlier.packings.clone(), ..self }
+        Self { packings: earlier.packings.clone(), fetched: earlier.fetched, ..self }
     }
 
     pub(super) fn policy(&self) -> &Policy {
@@ -144,7 +149,12 @@ impl Entry {
         let policy = self.policy();
         let age = policy.age_after(self.arrived.elapsed());
         let lasts = wish.min_fresh.is_none_or(|more| policy.allows(Ground::Fresh, age + more));
-        (policy.allows(ground, age) && age < wish.max_age && lasts).then_some(age)
+        (policy.allows(ground, age) && age < wish.max_age && lasts && self.was_fetched_in_time(wish))
+            .then_some(age)
+    }
+
+    pub(super) fn was_fetched_in_time(&self, wish: &Wish) -> bool {
+        wish.fetched_after.is_none_or(|limit| self.fetched.is_some_and(|fetched| fetched >= limit))
     }
 
     /// The answer to a request. `age` is `None` for the one whose own fetch brought it.

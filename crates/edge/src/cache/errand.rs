@@ -5,6 +5,7 @@ use std::task::Poll;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
 use super::fetch::{Fetch, Fetched};
@@ -40,21 +41,22 @@ pub(super) async fn run(
     .await
 }
 
-/// Fetches for a client that has its answer already.
-pub(super) fn run_behind(fetch: Fetch) {
+/// Fetches for a client that has its answer already, or for a neighbour.
+pub(super) fn run_behind(fetch: Fetch) -> JoinHandle<Option<Refusal>> {
     let limit = fetch.time_limit();
-    tokio::task::spawn_local(async move { timeout(limit, finish(fetch)).await });
+    tokio::task::spawn_local(async move { timeout(limit, finish(fetch)).await.ok().flatten() })
 }
 
-async fn finish(mut fetch: Fetch) {
+/// Gives the refusal, if it ends in one.
+async fn finish(mut fetch: Fetch) -> Option<Refusal> {
     drive(|cx, now, due| {
-        if fetch.poll(cx, now).is_ready() {
-            return Poll::Ready(());
+        if let Poll::Ready(outcome) = fetch.poll(cx, now) {
+            return Poll::Ready(outcome.and_then(Result::err));
         }
         *due = fetch.deadline(now);
         Poll::Pending
     })
-    .await;
+    .await
 }
 
 async fn forsaken(demand: Demand, lingers: bool) {
@@ -85,7 +87,7 @@ impl Drop for Attended {
         tokio::task::spawn_local(async move {
             tokio::select! {
                 biased;
-                () = finish(fetch) => {}
+                _ = finish(fetch) => {}
                 () = forsaken => {}
             }
         });

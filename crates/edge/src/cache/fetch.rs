@@ -95,13 +95,7 @@ type Outcome = Result<Fetched, Refusal>;
 impl Fetch {
     /// Nothing is sent until it is polled.
     pub(super) fn new(ticket: Ticket, head: &Head, extent: Extent, route: Arc<Route>) -> Self {
-        // There is no second request, so a client must be able to wait for all that lies before its range.
-        let most_bytes = ticket.store().most_body_bytes() as u64;
-        let is_widened = match &ticket.found {
-            Found::Nothing => begins_within(head, most_bytes, false),
-            Found::Response(_) | Found::Storable => begins_within(head, most_bytes, true),
-            Found::Unshared => false,
-        };
+        let is_widened = may_widen(&ticket, head);
         let mut request = match &ticket.found {
             _ if !is_widened => head.detached(|_| true, None),
             Found::Response(stale) => head.detached(|name| !narrows(name), stale.condition()),
@@ -241,7 +235,7 @@ impl Fetch {
             && let Some(head) =
                 self.shared_head(status, &stale.updated(&shareable_news(&own_fields, self.terms())), arrival)
         {
-            let entry = head.with_body(stale.body().clone()).ok_or(Refusal::BACKEND_FAILED)?;
+            let entry = head.with_body(stale.body().clone(), None).ok_or(Refusal::BACKEND_FAILED)?;
             return Ok(Fetched::Confirmed { entry: self.put_entry(entry.succeeding(stale)), own_fields });
         }
         Ok(self.pass_unshared(Outgoing::new(ResponseHead::new(status, own), stale.body().clone())))
@@ -307,7 +301,7 @@ impl Fetch {
     }
 
     fn put(&self, head: SharedHead, body: Bytes) -> Result<Arc<Entry>, Refusal> {
-        Ok(self.put_entry(head.with_body(body).ok_or(Refusal::BACKEND_FAILED)?))
+        Ok(self.put_entry(head.with_body(body, Some(self.ticket.began)).ok_or(Refusal::BACKEND_FAILED)?))
     }
 
     fn put_entry(&self, entry: Entry) -> Arc<Entry> {
@@ -336,6 +330,17 @@ impl Fetch {
             error
         };
         fetched(response.map_body(|body| Body::new(body.map_err(hold))))
+    }
+}
+
+/// Whether the whole response is to be asked for, without the client's range and conditions.
+pub(super) fn may_widen(ticket: &Ticket, head: &Head) -> bool {
+    // There is no second request, so a client must be able to wait for all that lies before its range.
+    let most_bytes = ticket.store().most_body_bytes() as u64;
+    match &ticket.found {
+        Found::Nothing => begins_within(head, most_bytes, false),
+        Found::Response(_) | Found::Storable => begins_within(head, most_bytes, true),
+        Found::Unshared => false,
     }
 }
 

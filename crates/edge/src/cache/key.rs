@@ -4,6 +4,7 @@
 
 use http::HeaderName;
 use http::uri::Authority;
+use larkwire_runtime::safeguard::Safeguard;
 
 use super::terms;
 use crate::config::{CacheSettings, host_name};
@@ -91,7 +92,7 @@ impl Key {
         debug_assert_eq!(self.text.len(), self.resource_bytes);
         self.text.reserve(64);
         self.text.extend(vary.id.to_le_bytes());
-        for varied in &vary.names {
+        for varied in vary.names.iter().filter(|_| Safeguard::Variants.holds()) {
             for (name, value) in head.fields().filter(|(name, _)| may_be_read_as(name, varied.as_str())) {
                 for part in [name, b":", value, &[END]] {
                     self.text.extend_from_slice(part);
@@ -115,7 +116,23 @@ impl Key {
     }
 }
 
+impl Name {
+    pub(super) fn target(&self) -> &[u8] {
+        &self.target
+    }
+
+    /// The [folded](Scope::folded) prefix of each scope that has it.
+    pub(super) fn prefixes(&self) -> impl Iterator<Item = &[u8]> {
+        let cuts = (0..=self.target.len()).map(|at| self.target.split_at(at));
+        cuts.filter(|(prefix, rest)| is_whole(prefix, rest)).map(|(prefix, _)| prefix)
+    }
+}
+
 impl Scope {
+    pub(super) fn folded(&self) -> Vec<u8> {
+        fold(&self.prefix)
+    }
+
     pub(super) fn everything() -> Self {
         Self { host: None, prefix: b"/".into() }
     }
@@ -143,8 +160,7 @@ impl Scope {
         let prefix = fold(&self.prefix);
         move |name| {
             let Some(rest) = name.target.strip_prefix(&prefix[..]) else { return false };
-            (prefix.ends_with(b"/") || matches!(rest, [] | [b'/' | b'?', ..]))
-                && host.as_ref().is_none_or(|host| host.eq_ignore_ascii_case(&name.host))
+            is_whole(&prefix, rest) && host.as_ref().is_none_or(|host| host.eq_ignore_ascii_case(&name.host))
         }
     }
 }
@@ -162,6 +178,20 @@ impl Stretch {
             Self::From(start) => name.target.starts_with(start),
         }
     }
+}
+
+/// The same on every edge and in every release: FNV-1a, and then the last step of SplitMix64.
+pub(super) fn stable_hash(bytes: &[u8]) -> u64 {
+    let step = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+    let hash = bytes.iter().fold(0xcbf2_9ce4_8422_2325, step);
+    let hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    hash ^ hash >> 31
+}
+
+/// Whether a target that is cut in these two is cut between segments.
+fn is_whole(prefix: &[u8], rest: &[u8]) -> bool {
+    prefix.ends_with(b"/") || matches!(rest, [] | [b'/' | b'?', ..])
 }
 
 fn fold(target: &[u8]) -> Vec<u8> {

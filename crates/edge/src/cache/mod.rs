@@ -6,11 +6,14 @@
 //!   route's settings say that it need not.
 //! - Nothing is stored before its framed end (`fetch`, `fill`).
 //! - Nothing is stored by a fetch that began before its resource's last change had ended (`rights`).
-//! - A response reaches a second request only through [`Cache::search`], whether or not that request waited for it.
+//! - A response reaches a second request only through the store, whether or not that request waited for it, and
+//!   whether it is a client's or a neighbour's (`city`).
 //!
 //! `journal/cache.md` has the reasons for the rest.
 
 mod areas;
+mod changes;
+mod city;
 mod directives;
 mod entry;
 mod errand;
@@ -38,9 +41,13 @@ use bytes::Bytes;
 use http::Method;
 use http_body::Body as _;
 use larkwire_runtime::Body;
+use larkwire_runtime::directory::file::Address;
+use larkwire_runtime::safeguard::Safeguard;
+use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use self::areas::Writes;
+use self::city::{Borrowed, City, Origin};
 use self::entry::Entry;
 use self::fetch::{Fetch, Fetched};
 use self::key::Key;
@@ -50,6 +57,7 @@ pub(crate) use self::narrow::narrow;
 use self::policy::Ground;
 use self::purge_list::PurgeList;
 pub(crate) use self::purge_list::check_purge_list;
+use self::rights::Source;
 pub(crate) use self::snapshot::Bars;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
@@ -60,7 +68,7 @@ use crate::compress::{self, Compressor, Effort};
 use crate::config::{Config, RouteSettings};
 use crate::fields;
 use crate::head::Head;
-use crate::metrics::Snapshot;
+use crate::metrics::{BackendMeters, Snapshot};
 use crate::outgoing::{Outgoing, Told};
 use crate::refusal::Refusal;
 use crate::routes::Route;
@@ -74,6 +82,7 @@ pub(crate) struct Cache {
     store: Arc<Store>,
     writes: Arc<Writes>,
     purge_list: Arc<PurgeList>,
+    city: Arc<City>,
     compressor: Compressor,
     counts: Arc<[Counts]>,
     worker: usize,
@@ -104,9 +113,16 @@ struct Asked<'a> {
     wish: Wish,
 }
 
+/// A response that may answer a request, and why.
+struct Usable {
+    entry: Arc<Entry>,
+    age: Duration,
+    outcome: Outcome,
+}
+
 /// Where a request stands once it waits for others no more.
 enum Waited {
-    Served(Outgoing),
+    Served(Usable),
     MustFetch(Ticket),
 }
 
@@ -117,6 +133,7 @@ impl Cache {
             purge_list: PurgeList::new(store.clone()).into(),
             store,
             writes: Arc::default(),
+            city: City::new(budget, workers).into(),
             compressor: Compressor::new(workers),
             counts: (0..workers).map(|_| Counts::default()).collect(),
             worker: 0,
@@ -142,9 +159,9 @@ impl Cache {
         let next = match wish {
             None => Next::Bypass,
             Some(wish) if !self.purge_list.allows_hit() => Next::CatchUp(wish),
-            Some(wish) => match self.search(Asked { head, route, wish }, Outcome::Hit) {
-                Ok(response) => return Lookup::Answered(response),
-                Err(_) => Next::Fetch(wish),
+            Some(wish) => match self.hit(Asked { head, route, wish }) {
+                Some(response) => return Lookup::Answered(response),
+                None => Next::Fetch(wish),
             },
         };
         Lookup::Missed(Miss(next))
@@ -160,7 +177,7 @@ impl Cache {
     ) -> Told {
         if let Next::CatchUp(wish) = next {
             Box::pin(self.purge_list.caught_up()).await;
-            if let Ok(response) = self.search(Asked { head, route, wish }, Outcome::Hit) {
+            if let Some(response) = self.hit(Asked { head, route, wish }) {
                 return Ok(response);
             }
         }
@@ -169,8 +186,17 @@ impl Cache {
             _ => return self.forwarded(forward().await, Outcome::Bypass),
         };
         let asked = Asked { head, route, wish };
-        let ticket = match self.wait_for_others(asked).await {
-            Waited::Served(response) => return Ok(response),
+        let mut lent = None;
+        let mut origin = Origin::Unasked;
+        if self.city.is_sharing(self.worker) {
+            (lent, origin) = match Box::pin(self.borrow(asked)).await {
+                Borrowed::Served(usable) => return Ok(self.serve(asked, usable)),
+                Borrowed::Stale(entry) => (Some(entry), Origin::MayHaveRunIt),
+                Borrowed::Nothing(origin) => (None, origin),
+            };
+        }
+        let ticket = match self.wait_for_others(asked, Source::Origin).await {
+            Waited::Served(usable) => return Ok(self.serve(asked, usable)),
             Waited::MustFetch(ticket) => ticket,
         };
         let answer = match errand::run(ticket, head, wish.extent, route).await {
@@ -194,11 +220,14 @@ impl Cache {
         let has_failed =
             answer.as_ref().map_or(true, |it| matches!(it.head.status().as_u16(), 500 | 502..=504));
         if has_failed
-            && let (_, found) = self.store.find(head, route)
-            && let Some(response) = self.answer(asked, &found, Ground::Error)
+            && let Some(entry) = lent.or_else(|| self.store.find(head, route).1.into_response())
+            && let Some(age) = entry.age_if_usable(&wish, Ground::Error)
         {
-            return Ok(self.label(response, Outcome::StaleIfError));
+            return Ok(self.serve(asked, Usable { entry, age, outcome: Outcome::StaleIfError }));
         }
+        let may_have_run = origin == Origin::MayHaveRunIt && Safeguard::LoanMayRun.holds();
+        let answer = answer
+            .map_err(|it| if may_have_run && it.says_unprocessed() { Refusal::BACKEND_FAILED } else { it });
         self.forwarded(answer, Outcome::Miss)
     }
 
@@ -209,6 +238,19 @@ impl Cache {
     /// Follows the `purge_list` of `config` from now on, or none.
     pub(crate) fn follow_purges(&self, config: &Config) {
         self.purge_list.follow(config, Bytes::new());
+    }
+
+    /// Shares with the `neighbours` that the directory gives from now on, if `config` says so.
+    pub(crate) fn share(
+        &self,
+        config: &Config,
+        neighbours: watch::Receiver<Vec<Address>>,
+        meters: &Arc<BackendMeters>,
+    ) {
+        let cached = config.routes.iter().map(|route| &route.settings).filter(|route| route.caching.cache);
+        let cached = cached.map(|route| Scope { host: None, prefix: route.path.as_bytes().into() });
+        self.store.remember_changes(config.fleet.as_ref().map(|_| cached.collect()));
+        self.city.follow(config, neighbours, meters);
     }
 
     /// To be called as a write's head arrives, so that a take-over lets it finish however long its body takes.
@@ -230,6 +272,7 @@ impl Cache {
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {
         self.purge_list.report(snapshot);
+        self.city.report(snapshot);
         let room = self.store.room();
         snapshot.gauge("larkwire_cache_bytes", "What the cache's responses take", room.used() as f64);
         snapshot.gauge("larkwire_cache_budget_bytes", "The most that they may take", room.budget() as f64);
@@ -246,31 +289,42 @@ impl Cache {
         }
     }
 
-    /// Answers from the store, or says what it holds instead. A fresh response counts as `outcome`.
-    fn search(&self, asked: Asked<'_>, outcome: Outcome) -> Result<Outgoing, (Key, Found)> {
+    fn hit(&self, asked: Asked<'_>) -> Option<Outgoing> {
+        Some(self.serve(asked, self.search(asked, Outcome::Hit, Source::Neighbour).ok()?))
+    }
+
+    /// Finds an answer in the store, or says what that holds instead. A fresh response counts as `outcome`.
+    ///
+    /// If the request may yet ask a neighbour, a stale copy is left for its owner to renew.
+    fn search(&self, asked: Asked<'_>, outcome: Outcome, next: Source) -> Result<Usable, (Key, Found)> {
         let Asked { head, route, wish } = asked;
-        let (key, found) = self.store.find(head, route);
-        if let Some(response) = self.answer(asked, &found, Ground::Fresh) {
-            return Ok(self.label(response, outcome));
-        }
-        let Some(response) = self.answer(asked, &found, Ground::Revalidating) else {
-            return Err((key, found));
+        let (key, entry) = match self.store.find(head, route) {
+            (key, Found::Response(entry)) => (key, entry),
+            missed => return Err(missed),
         };
-        if let Turn::Lead(ticket) = self.store.join(&key) {
+        if let Some(age) = entry.age_if_usable(&wish, Ground::Fresh) {
+            return Ok(Usable { entry, age, outcome });
+        }
+        let is_copy = next == Source::Neighbour && self.city.has_owner_of(&key, self.worker);
+        let age = match entry.age_if_usable(&wish, Ground::Revalidating) {
+            Some(age) if !is_copy => age,
+            _ => return Err((key, Found::Response(entry))),
+        };
+        if let Turn::Lead(ticket) = self.store.join(&key, Source::Origin) {
             errand::run_behind(Fetch::new(ticket, head, wish.extent, route.clone()));
         }
-        Ok(self.label(response, Outcome::StaleWhileRevalidate))
+        Ok(Usable { entry, age, outcome: Outcome::StaleWhileRevalidate })
     }
 
     /// A request waits once under each key. It has a second key if the first response turns out to vary.
-    async fn wait_for_others(&self, asked: Asked<'_>) -> Waited {
+    async fn wait_for_others(&self, asked: Asked<'_>, source: Source) -> Waited {
         let deadline = Instant::now() + WAIT_LIMIT;
         let mut waited_for = None;
         let mut lead = None;
         loop {
             // The leader looks again too, since another worker's fetch may have ended just before its own began.
-            let (key, found) = match self.search(asked, Outcome::Collapsed) {
-                Ok(response) => return Waited::Served(response),
+            let (key, found) = match self.search(asked, Outcome::Collapsed, source) {
+                Ok(usable) => return Waited::Served(usable),
                 Err(missed) => missed,
             };
             if let Some(ticket) = lead.take().filter(|ticket: &Ticket| ticket.is_for(&key)) {
@@ -282,7 +336,7 @@ impl Cache {
             {
                 return Waited::MustFetch(self.store.begin_alone(&key));
             }
-            match self.store.join(&key) {
+            match self.store.join(&key, source) {
                 Turn::Lead(ticket) => lead = Some(ticket),
                 Turn::Wait(interest) => {
                     let _in_time = timeout_at(deadline, interest.ended()).await;
@@ -292,10 +346,9 @@ impl Cache {
         }
     }
 
-    fn answer(&self, asked: Asked<'_>, found: &Found, ground: Ground) -> Option<Outgoing> {
-        let Found::Response(entry) = found else { return None };
-        let age = entry.age_if_usable(&asked.wish, ground)?;
-        Some(self.compressed(asked, entry, entry.respond(asked.head, asked.wish.extent, Some(age))))
+    fn serve(&self, asked: Asked<'_>, Usable { entry, age, outcome }: Usable) -> Outgoing {
+        let response = entry.respond(asked.head, asked.wish.extent, Some(age));
+        self.label(self.compressed(asked, &entry, response), outcome)
     }
 
     /// Gives a `response` that was made of `entry` the body's compressed form, if its client is to have one.

@@ -37,6 +37,11 @@ impl Packings {
         kept.sum()
     }
 
+    /// Takes a form that a neighbour has made.
+    pub(super) fn adopt(&self, coding: Coding, packed: &[u8], plain_length: usize, room: &Arc<Room>) {
+        *self.0[coding as usize].lock() = Form::of(&Bytes::copy_from_slice(packed), plain_length, room);
+    }
+
     /// `plain` under `coding`, or `None` if it has to go as it is. `have_grown` is called once a new form is kept.
     pub(super) fn get<F: FnOnce() + Send + 'static>(
         self: &Arc<Self>,

@@ -32,6 +32,9 @@ pub(super) struct Record {
     /// A snapshot's first record has this in place of a response.
     #[prost(message, optional, tag = "10")]
     pub(super) preface: Option<Preface>,
+    /// The origin was asked for its body this long ago at most. 0.5.0 does not say.
+    #[prost(uint64, optional, tag = "11")]
+    pub(super) fetched_ago_us: Option<u64>,
 }
 
 /// What held for a cache as its snapshot began.
@@ -40,6 +43,26 @@ pub(super) struct Preface {
     /// The text of the purge list, as far as it had been applied.
     #[prost(bytes, tag = "1")]
     pub(super) purge_list: Vec<u8>,
+    /// Present if the cache was shared.
+    #[prost(message, optional, tag = "2")]
+    pub(super) changes: Option<ChangesRecord>,
+}
+
+#[derive(Message)]
+pub(super) struct ChangesRecord {
+    #[prost(uint64, tag = "1")]
+    pub(super) start_ago_us: u64,
+    /// Of two with one mark, the later comes last.
+    #[prost(message, repeated, tag = "2")]
+    pub(super) changes: Vec<Change>,
+}
+
+#[derive(Message)]
+pub(super) struct Change {
+    #[prost(fixed64, tag = "1")]
+    pub(super) mark: u64,
+    #[prost(uint64, tag = "2")]
+    pub(super) ago_us: u64,
 }
 
 #[derive(Message)]
@@ -87,15 +110,24 @@ impl Record {
     pub(super) fn head(&self) -> Option<(StatusCode, Vec<larkwire_h3::Field>)> {
         let status = StatusCode::from_u16(self.status.try_into().ok()?).ok()?;
         let mut fields = vec![larkwire_h3::Field::new(":status", status.as_str().to_owned())];
-        for Field { name, value, is_sensitive } in &self.fields {
-            let sensitivity = if *is_sensitive { Sensitivity::NeverIndex } else { Sensitivity::Normal };
-            fields.push(larkwire_h3::Field::new(name.clone(), value.clone()).with_sensitivity(sensitivity));
-        }
+        fields.extend(self.fields.iter().map(Into::into));
         Some((status, fields))
+    }
+
+    /// For one that may have been on its way for so long.
+    pub(super) fn allow_for_delay(&mut self, delay_us: u64) {
+        self.fetched_ago_us = self.fetched_ago_us.map(|ago| ago.saturating_add(delay_us));
     }
 
     pub(super) fn stored_for(&self) -> Duration {
         Duration::from_micros(self.stored_for_us)
+    }
+}
+
+impl From<&Field> for larkwire_h3::Field {
+    fn from(Field { name, value, is_sensitive }: &Field) -> Self {
+        let sensitivity = if *is_sensitive { Sensitivity::NeverIndex } else { Sensitivity::Normal };
+        Self::new(name.clone(), value.clone()).with_sensitivity(sensitivity)
     }
 }
 

@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use super::changes::Changes;
 use super::index::Resource;
 use super::key::{Key, Name};
 
@@ -20,6 +22,15 @@ pub(super) struct Rights {
     /// How many writes have begun their response, and not ended it.
     writes: HashMap<Resource, usize>,
     last_id: u64,
+    /// Present if the cache is shared.
+    pub(super) changes: Option<Changes>,
+}
+
+/// Whom a fetch asks. A neighbour's request waits only for the origin, so two edges never wait for each other.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Source {
+    Origin,
+    Neighbour,
 }
 
 /// The fetches of one resource that are under way, and began since it was last written or purged.
@@ -27,8 +38,8 @@ struct Generation {
     name: Arc<Name>,
     /// By each fetch's ID, and so by when it began.
     rights: BTreeMap<u64, Right>,
-    /// Those that others may wait for.
-    led: HashMap<Key, watch::Sender<()>>,
+    /// Those that others may wait for, by their source.
+    led: [HashMap<Key, watch::Sender<()>>; 2],
 }
 
 struct Right {
@@ -49,28 +60,35 @@ impl Rights {
         let is_changing =
             self.writes.contains_key(&resource) || self.purges.iter().any(|covers| covers(&name));
         if !is_changing {
-            let new = || Generation { name, rights: BTreeMap::new(), led: HashMap::new() };
+            let new = || Generation { name, rights: BTreeMap::new(), led: Default::default() };
             let generation = self.generations.entry(resource).or_insert_with(new);
             generation.rights.insert(id, Right { key: key.clone(), is_overtaken: false });
         }
         id
     }
 
+    /// When a fetch's name last changed, unless it was changing as the fetch began or the cache is not shared.
+    pub(super) fn last_change(&self, resource: Resource, id: u64) -> Option<Instant> {
+        let changes = self.changes.as_ref()?;
+        let generation = self.generations.get(&resource)?;
+        generation.rights.contains_key(&id).then(|| changes.last(&generation.name))
+    }
+
     /// Lets others wait for a fetch, if it may store.
-    pub(super) fn lead(&mut self, resource: Resource, id: u64, end: &watch::Sender<()>) {
+    pub(super) fn lead(&mut self, resource: Resource, id: u64, source: Source, end: &watch::Sender<()>) {
         if let Some(generation) = self.generations.get_mut(&resource)
             && let Some(right) = generation.rights.get(&id)
         {
-            generation.led.insert(right.key.clone(), end.clone());
+            generation.led[source as usize].insert(right.key.clone(), end.clone());
         }
     }
 
-    pub(super) fn leader(&self, resource: Resource, key: &Key) -> Option<&watch::Sender<()>> {
-        self.generations.get(&resource)?.led.get(key)
+    pub(super) fn leader(&self, resource: Resource, key: &Key, source: Source) -> Option<&watch::Sender<()>> {
+        self.generations.get(&resource)?.led[source as usize].get(key)
     }
 
     pub(super) fn leaders(&self) -> impl Iterator<Item = &watch::Sender<()>> {
-        self.generations.values().flat_map(|generation| generation.led.values())
+        self.generations.values().flat_map(|generation| &generation.led).flat_map(HashMap::values)
     }
 
     /// Whether a fetch may change the slot under `key`. If so, no earlier one may undo that.
@@ -93,8 +111,10 @@ impl Rights {
     pub(super) fn end_fetch(&mut self, resource: Resource, id: u64, key: &Key, end: &watch::Sender<()>) {
         let Some(generation) = self.generations.get_mut(&resource) else { return };
         generation.rights.remove(&id);
-        if generation.led.get(key).is_some_and(|led| led.same_channel(end)) {
-            generation.led.remove(key);
+        for led in &mut generation.led {
+            if led.get(key).is_some_and(|led| led.same_channel(end)) {
+                led.remove(key);
+            }
         }
         if generation.rights.is_empty() {
             self.generations.remove(&resource);

@@ -101,6 +101,19 @@ impl Kept {
         Ok(())
     }
 
+    pub(super) fn append(&mut self, more: &[u8], most: usize) -> Result<(), Full> {
+        let length = self.data.len() + more.len();
+        if length > most {
+            return Err(Full);
+        }
+        if length > self.charge.bytes {
+            self.charge.grow_to(length.next_power_of_two().min(most))?;
+            self.data.reserve_exact(self.charge.bytes - self.data.len());
+        }
+        self.data.extend_from_slice(more);
+        Ok(())
+    }
+
     /// They stay charged until the last part of the result is dropped.
     pub(super) fn into_bytes(mut self) -> Bytes {
         // An allocator may shrink a block without freeing any of it.

@@ -10,11 +10,10 @@ use prost::Message;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, BufWriter};
 use tokio::net::UnixStream;
 use tokio::task::coop::consume_budget;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::Cache;
 use super::areas::{Areas, Snapshot};
-use super::entry::Entry;
 use super::key::{Key, Name, Scope};
 use super::record::{Handover, Preface, Record, ScopeRecord};
 use super::store::{Bar, Store};
@@ -45,7 +44,7 @@ impl Cache {
     pub(crate) fn write_snapshot(&self, socket: OwnedFd) -> impl Future<Output = ()> + use<> {
         let store = self.store.clone();
         let snapshot = self.writes.begin_snapshot();
-        let preface = Preface { purge_list: self.purge_list.applied().into() };
+        let preface = Preface { purge_list: self.purge_list.applied().into(), changes: store.changes() };
         async move {
             if let Some(snapshot) = snapshot {
                 _ = timeout(COPY_LIMIT, write_all(&store, preface, &snapshot, socket)).await;
@@ -54,10 +53,11 @@ impl Cache {
     }
 
     /// Stores a snapshot by this edge's own rules and budget. Returns how many responses it took.
-    pub(crate) async fn read_snapshot(&self, socket: OwnedFd, config: &Config) -> usize {
+    pub(crate) async fn read_snapshot(&self, socket: OwnedFd, config: &Config, asked_at: Instant) -> usize {
         let mut count = 0;
         let mut preface = Preface::default();
-        _ = timeout(COPY_LIMIT, read_all(&self.store, socket, &mut preface, &mut count)).await;
+        _ = timeout(COPY_LIMIT, read_all(&self.store, socket, asked_at, &mut preface, &mut count)).await;
+        preface.changes.iter().for_each(|changes| self.store.adopt_changes(changes));
         self.purge_list.follow(config, preface.purge_list.into());
         count
     }
@@ -95,9 +95,14 @@ impl Cache {
             let areas = areas.clone();
             move |name: &Name| areas.cached(name).is_some_and(|area| area.is_written())
         };
+        let hides_changes = !self.writes.are_unchanged_in(&areas);
         Bars {
-            on_cached_routes: Safeguard::OldEdgesWrites.holds().then(|| self.store.bar(Arc::new(is_written))),
-            _elsewhere: Some(self.store.bar(Arc::new(move |name| areas.cached(name).is_none()))),
+            on_cached_routes: Safeguard::OldEdgesWrites
+                .holds()
+                .then(|| self.store.bar(Arc::new(is_written), hides_changes)),
+            _elsewhere: Some(
+                self.store.bar(Arc::new(move |name| areas.cached(name).is_none()), hides_changes),
+            ),
         }
     }
 }
@@ -143,6 +148,7 @@ async fn write_record(socket: &mut BufWriter<UnixStream>, record: Record) -> io:
 async fn read_all(
     store: &Arc<Store>,
     socket: OwnedFd,
+    asked_at: Instant,
     preface: &mut Preface,
     count: &mut usize,
 ) -> io::Result<()> {
@@ -151,13 +157,12 @@ async fn read_all(
     loop {
         let length = socket.read_u32().await?;
         read_exactly(&mut socket, length, &mut bytes).await?;
-        let record = Record::decode(&bytes[..])?;
+        let mut record = Record::decode(&bytes[..])?;
         read_exactly(&mut socket, record.body_bytes, &mut bytes).await?;
+        record.allow_for_delay(asked_at.elapsed().as_micros() as u64);
         if let Some(first) = record.preface {
             *preface = first;
-        } else if bytes.len() <= store.most_body_bytes()
-            && let Some(entry) = Entry::from_record(&record, &bytes, store.room())
-        {
+        } else if let Some(entry) = store.entry_of(&record, &bytes) {
             store.adopt(&Key::of_resource(record.resource), &record.choice, Arc::new(entry));
             *count += 1;
         }

@@ -3,20 +3,23 @@
 //! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
 use std::hash::RandomState;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
 use larkwire_runtime::safeguard::Safeguard;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
+use super::changes::Changes;
 use super::entry::Entry;
 use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
-use super::rights::{Purge, Rights};
+use super::record::{ChangesRecord, Record};
+use super::rights::{Purge, Rights, Source};
 use super::room::Room;
 use super::terms;
 use crate::head::Head;
@@ -78,6 +81,8 @@ pub(super) struct Writing {
 pub(super) struct Bar {
     store: Arc<Store>,
     covers: Purge,
+    /// Whether a response that is cached may change meanwhile, unseen.
+    hides_changes: bool,
 }
 
 /// One fetch's way to store what it brings, if it has the right. Dropping it wakes those who wait.
@@ -89,6 +94,9 @@ pub(super) struct Ticket {
     id: u64,
     /// What was known as the right was given, so that a 304 can confirm nothing that had been removed by then.
     pub(super) found: Found,
+    pub(super) began: Instant,
+    /// Present if the cache is shared, and this fetch has the right.
+    pub(super) last_change: Option<Instant>,
     end: watch::Sender<()>,
 }
 
@@ -150,14 +158,14 @@ impl Store {
     }
 
     /// Joins the fetch for `key`, or begins one that others may join.
-    pub(super) fn join(self: &Arc<Self>, key: &Key) -> Turn {
+    pub(super) fn join(self: &Arc<Self>, key: &Key, source: Source) -> Turn {
         let name = key.name();
         let mut rights = self.rights.lock();
-        if let Some(end) = rights.leader(self.index.resource(&name), key) {
+        if let Some(end) = rights.leader(self.index.resource(&name), key, source) {
             return Turn::Wait(Interest(end.subscribe()));
         }
         let ticket = self.ticket(&mut rights, name, key);
-        rights.lead(ticket.resource, ticket.id, &ticket.end);
+        rights.lead(ticket.resource, ticket.id, source, &ticket.end);
         Turn::Lead(ticket)
     }
 
@@ -184,6 +192,11 @@ impl Store {
         if Safeguard::OvertakenFetch.holds() {
             rights.void(resource);
         }
+        if Safeguard::WriteBarsLoans.holds()
+            && let Some(changes) = &mut rights.changes
+        {
+            changes.on_write(&name, Instant::now());
+        }
         if Safeguard::WriteRemoves.holds() {
             for key in self.index.keys_of(&name) {
                 self.slots.remove(&key);
@@ -196,9 +209,9 @@ impl Store {
         scopes.iter().map(|scope| self.remove_all(scope, &(Arc::new(scope.matcher()) as Purge))).sum()
     }
 
-    pub(super) fn bar(self: &Arc<Self>, covers: Purge) -> Bar {
+    pub(super) fn bar(self: &Arc<Self>, covers: Purge, hides_changes: bool) -> Bar {
         self.rights.lock().begin_purge(&covers);
-        Bar { store: self.clone(), covers }
+        Bar { store: self.clone(), covers, hides_changes }
     }
 
     /// Nothing is found or stored from now on.
@@ -217,7 +230,13 @@ impl Store {
                 count += usize::from(matches!(listed.slot, Slot::Response(_)));
             }
         });
-        self.rights.lock().end_purge(covers);
+        let mut rights = self.rights.lock();
+        if Safeguard::PurgeBarsLoans.holds()
+            && let Some(changes) = &mut rights.changes
+        {
+            changes.on_purge(scope, Instant::now());
+        }
+        rights.end_purge(covers);
         count
     }
 
@@ -240,6 +259,35 @@ impl Store {
         self.begin_alone(resource).put_variant(entry, |key, vary| key.with_choice(vary, choice));
     }
 
+    /// Another edge's response, unless this one would not have stored it.
+    pub(super) fn entry_of(&self, record: &Record, body: &[u8]) -> Option<Entry> {
+        if body.len() > self.most_body_bytes() { None } else { Entry::from_record(record, body, &self.room) }
+    }
+
+    /// Removes the response under `key`, if that is still `entry`.
+    pub(super) fn remove(&self, key: &Key, entry: &Weak<Entry>) {
+        self.slots.remove_if(
+            key,
+            |it| matches!(&it.slot, Slot::Response(own) if Arc::as_ptr(own) == entry.as_ptr()),
+        );
+    }
+
+    /// Remembers the changes under the `cached` prefixes from now on, or none.
+    pub(super) fn remember_changes(&self, cached: Option<Vec<Scope>>) {
+        let changes = &mut self.rights.lock().changes;
+        if !changes.as_ref().zip(cached.as_ref()).is_some_and(|(changes, cached)| changes.is_for(cached)) {
+            *changes = cached.map(|cached| Changes::new(cached, Instant::now()));
+        }
+    }
+
+    pub(super) fn changes(&self) -> Option<ChangesRecord> {
+        self.rights.lock().changes.as_ref().map(|changes| changes.record(Instant::now()))
+    }
+
+    pub(super) fn adopt_changes(&self, record: &ChangesRecord) {
+        self.rights.lock().changes.iter_mut().for_each(|changes| changes.adopt(record, Instant::now()));
+    }
+
     /// Takes note that the response under `key` has grown.
     pub(super) fn reweigh(&self, key: Key) {
         let _nothing_is_added = self.rights.lock();
@@ -255,11 +303,14 @@ impl Store {
     fn ticket(self: &Arc<Self>, rights: &mut Rights, name: Name, key: &Key) -> Ticket {
         let resource = self.index.resource(&name);
         let name = Arc::new(name);
+        let id = rights.begin_fetch(resource, name.clone(), key);
         Ticket {
             store: self.clone(),
             key: key.clone(),
             resource,
-            id: rights.begin_fetch(resource, name.clone(), key),
+            id,
+            began: Instant::now(),
+            last_change: rights.last_change(resource, id),
             name,
             found: if self.is_frozen.load(SeqCst) { Found::Unshared } else { Found::in_slot(self.peek(key)) },
             end: watch::Sender::new(()),
@@ -278,6 +329,10 @@ impl Slot {
 }
 
 impl Found {
+    pub(super) fn into_response(self) -> Option<Arc<Entry>> {
+        if let Self::Response(entry) = self { Some(entry) } else { None }
+    }
+
     fn in_slot(slot: Option<Slot>) -> Self {
         match slot {
             Some(Slot::Response(entry)) => Self::Response(entry),
@@ -296,13 +351,23 @@ impl Drop for Writing {
 
 impl Drop for Bar {
     fn drop(&mut self) {
-        self.store.rights.lock().end_purge(&self.covers);
+        let mut rights = self.store.rights.lock();
+        if self.hides_changes
+            && let Some(changes) = &mut rights.changes
+        {
+            changes.on_purge(&Scope::everything(), Instant::now());
+        }
+        rights.end_purge(&self.covers);
     }
 }
 
 impl Ticket {
     pub(super) fn store(&self) -> &Store {
         &self.store
+    }
+
+    pub(super) fn key(&self) -> &Key {
+        &self.key
     }
 
     pub(super) fn is_for(&self, key: &Key) -> bool {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use http::Method;
+use tokio::time::Instant;
 
 use super::directives::directives;
 use crate::config::CacheSettings;
@@ -14,6 +15,8 @@ pub(super) struct Wish {
     pub(super) max_age: Duration,
     /// And only if that stays fresh for so long.
     pub(super) min_fresh: Option<Duration>,
+    /// And only if the origin was asked for it at this time or later. Only a neighbour says so.
+    pub(super) fetched_after: Option<Instant>,
     pub(super) extent: Extent,
 }
 
@@ -37,7 +40,8 @@ impl Wish {
         if head.overrides_method() {
             return None;
         }
-        let mut wish = Self { max_age: Duration::MAX, min_fresh: None, extent: Extent::Whole };
+        let mut wish =
+            Self { max_age: Duration::MAX, min_fresh: None, fetched_after: None, extent: Extent::Whole };
         for (name, value) in head.fields() {
             match name {
                 // RFC 9111 section 4.3.2

@@ -8,7 +8,6 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use http_body::{Body as HttpBody, Frame, SizeHint};
-use larkwire_runtime::payment::Verdict;
 use larkwire_runtime::{Body, Error};
 
 use super::areas::Permit;
@@ -54,7 +53,7 @@ impl Write {
     pub(crate) fn end<R: Answered>(mut self, mut answer: Result<R, Refusal>) -> Result<R, Refusal> {
         let is_refused = match &answer {
             Ok(response) => response.status().is_client_error(),
-            Err(refusal) => matches!(refusal.verdict, Verdict::Invalid | Verdict::Unavailable),
+            Err(refusal) => refusal.says_unprocessed(),
         };
         if is_refused {
             self.target = None;

@@ -46,7 +46,7 @@ enum Library {
 
 impl Effort {
     /// The codings from the one that serves it best.
-    pub(super) fn order(self) -> [Coding; 3] {
+    pub(crate) fn order(self) -> [Coding; 3] {
         match self {
             Self::Quick => [Coding::Zstd, Coding::Brotli, Coding::Gzip],
             Self::Thorough => [Coding::Brotli, Coding::Zstd, Coding::Gzip],

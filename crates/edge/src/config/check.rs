@@ -98,12 +98,14 @@ impl Source<'_> {
             crate::source::Source::parse(text.as_ref(), self.folder)
                 .map_err(|it| self.error(Some(text.span()), it))
         });
+        let (fleet, tls) = self.fleet(&file, self.tls(&file, &secrets)?)?;
         Ok(Config {
             listen,
             network: None,
             source: Arc::new(KeptSource::of(self)),
             fingerprint,
-            tls: self.tls(&file, &secrets)?,
+            tls,
+            fleet,
             ledger: self.ledger(&file)?,
             names_ledger: self.ledger.is_some() || file.ledger.is_some(),
             directory: file

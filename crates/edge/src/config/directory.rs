@@ -38,6 +38,7 @@ impl Config {
 
     /// The same, with the zone and the region of the edge's own line.
     pub(crate) fn placed(mut self) -> Result<Self, ConfigError> {
+        self.check_sharing()?;
         let Some(directory) = &self.directory else { return Ok(self) };
         let own = self.listed_as();
         match directory.site_of(&own) {
@@ -45,7 +46,7 @@ impl Config {
                 self.settings.zone = agreed("zone", self.settings.zone.take(), &site.zone)?;
                 self.settings.region = agreed("region", self.settings.region.take(), &site.region)?;
             }
-            None if self.listed_as.is_some() => {
+            None if self.listed_as.is_some() || self.fleet.is_some() => {
                 let path = directory.path.display();
                 return Err(ConfigError(format!(
                     "{path} has no line for {own}: add one, or correct `listed_as`"
@@ -56,6 +57,16 @@ impl Config {
             ),
         }
         Ok(self)
+    }
+
+    /// A flag may give the directory, so the file alone cannot tell.
+    fn check_sharing(&self) -> Result<(), ConfigError> {
+        if self.fleet.is_some() && self.directory.is_none() {
+            return Err(ConfigError(
+                "`share_cache` needs a `directory`, which lists the edges of each city".into(),
+            ));
+        }
+        Ok(())
     }
 
     /// The same for a reload. An edge that has been struck off stays where it has `started`.

@@ -35,6 +35,10 @@ pub(crate) struct File {
     pub(crate) admin: SocketAddr,
     pub(crate) purge_token_file: Option<Spanned<PathBuf>>,
     pub(crate) purge_list: Option<Spanned<String>>,
+    /// Has a miss ask the tile's owner in the city, which spares the origin most fetches and gives the city one large cache.
+    /// It is off because edges must then reach each other, and a miss costs two of them CPU. Turn it on where several
+    /// edges of a city cache tiles. See `journal/city-cache.md`.
+    pub(crate) share_cache: Option<Spanned<bool>>,
     pub(crate) workers: Option<NonZeroU16>,
     pub(crate) edge_id: Option<u16>,
     pub(crate) load_balancer_config: ConfigId,
@@ -101,6 +105,7 @@ impl Default for File {
             admin: (Ipv4Addr::LOCALHOST, 0).into(),
             purge_token_file: None,
             purge_list: None,
+            share_cache: None,
             workers: None,
             edge_id: None,
             load_balancer_config: ConfigId(0),

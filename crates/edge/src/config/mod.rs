@@ -5,6 +5,7 @@ mod chain;
 mod check;
 mod directory;
 mod file;
+mod fleet;
 mod front;
 mod guards;
 mod otlp;
@@ -32,6 +33,7 @@ pub(crate) use self::backend_url::{Address, Place, Scheme};
 use self::check::{KeptSource, Source};
 pub(crate) use self::directory::DirectoryFile;
 pub(crate) use self::file::File;
+pub(crate) use self::fleet::{FLEET_HOST, Fleet};
 pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::otlp::OtlpSettings;
 pub(crate) use self::pools::{CanarySettings, PoolSettings, ResolverAddress};
@@ -73,6 +75,8 @@ pub struct Config {
     pub(crate) acme_root: Option<PathBuf>,
     pub(crate) spool_dir: PathBuf,
     pub(crate) purgers: Purgers,
+    /// Present if the cache is shared.
+    pub(crate) fleet: Option<Fleet>,
     pub(crate) purge_list: Option<crate::source::Source>,
     pub(crate) pools: BTreeMap<String, PoolConfig>,
     pub(crate) routes: Vec<RouteConfig>,

@@ -134,6 +134,9 @@ impl Config {
         let mut renewed = self.clone();
         renewed.fingerprint = self.fingerprint_now();
         renewed.tls = source.tls(&self.settings, &self.secrets)?;
+        if let Some(fleet) = &self.fleet {
+            renewed.tls = fleet.show_in(renewed.tls).map_err(|error| source.error(None, error))?;
+        }
         for pool in renewed.pools.values_mut() {
             pool.identity = source.identity(&pool.settings)?;
             if let Some(ca) = &pool.settings.ca {

@@ -114,6 +114,11 @@ impl Proxy {
     }
 
     fn begin(&self, head: RequestHead, body: Body, turn: Turn) -> Begun {
+        if Cache::is_neighbours(&head) {
+            return self.later(Visit::begin(&head, None, turn), async |worker| {
+                worker.cache.lend(head, body, |name| worker.live.lock().routes.cached(name)).await
+            });
+        }
         let mut request = Inbound::new(head);
         let live = self.0.live.lock();
         let (peer, arrival) = route::client(&request, &live.balancers);

@@ -161,6 +161,12 @@ impl Routes {
         self.all.iter()
     }
 
+    /// The cached routes of this name, with each of their pools.
+    pub(crate) fn cached(&self, name: &str) -> Vec<Arc<Route>> {
+        let named = self.all.iter().filter(|route| route.rules.caching.cache && route.rules.name() == name);
+        named.flat_map(|route| [route].into_iter().chain(&route.canaries)).cloned().collect()
+    }
+
     pub(crate) fn settling(&self) -> &[Arc<Route>] {
         &self.settling
     }

@@ -10,6 +10,7 @@ mod cache_ranges;
 mod cache_terms;
 mod callers;
 mod canaries;
+mod city;
 mod codings;
 mod compression;
 mod config;

@@ -1,6 +1,10 @@
 //! The settings of the tiles' cache that a seed draws for the whole fleet.
 
-use crate::draw::{one_in, pick};
+use std::fs;
+
+use crate::draw::{below, one_in, pick};
+use crate::world::EDGES;
+use crate::world::net::Node;
 
 /// In a response: the edge that the phone has it from.
 pub(crate) const SERVED_BY: &str = "served-by";
@@ -8,6 +12,7 @@ pub(crate) const SERVED_BY: &str = "served-by";
 #[derive(Debug)]
 pub(crate) struct Caching {
     pub(crate) has_purge_list: bool,
+    pub(crate) is_shared: bool,
     pub(crate) compresses: bool,
     pub(crate) terms: Terms,
 }
@@ -24,16 +29,36 @@ pub(crate) enum Terms {
 
 impl Caching {
     pub(crate) fn draw() -> Self {
+        let has_purge_list = !one_in(3);
         Self {
-            has_purge_list: one_in(2),
+            has_purge_list,
+            is_shared: has_purge_list && !one_in(3),
             compresses: one_in(3),
             terms: pick(&[Terms::Nothing, Terms::DefaultTtl, Terms::Public]),
         }
     }
 
-    /// For the top of an edge's file.
-    pub(crate) fn top_lines(&self) -> &'static str {
-        if self.has_purge_list { "purge_list = 'purges'" } else { "" }
+    /// Writes a directory for each edge that may be put in another city, and one for none.
+    pub(crate) fn write_directories() {
+        for apart in 0..=EDGES {
+            let line = |edge| {
+                format!("{} {}\n", Node::Edge(edge).address(), if edge == apart { "ayr" } else { "bath" })
+            };
+            fs::write(format!("directory-{apart}"), String::from_iter((0..EDGES).map(line)))
+                .expect("the folder can be written in");
+        }
+    }
+
+    /// For the top of an edge's file. The edges' directories often disagree.
+    pub(crate) fn top_lines(&self) -> String {
+        let apart = if one_in(4) { below(EDGES) } else { EDGES };
+        match (self.has_purge_list, self.is_shared) {
+            (true, true) => {
+                format!("purge_list = 'purges'\nshare_cache = true\ndirectory = '../directory-{apart}'")
+            }
+            (true, false) => "purge_list = 'purges'".into(),
+            (false, _) => String::new(),
+        }
     }
 
     pub(crate) fn route_lines(&self, edge: usize) -> String {

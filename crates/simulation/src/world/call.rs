@@ -308,7 +308,7 @@ impl Call {
         self.request.method() == Method::GET || self.request.extensions().get::<SafeToRunLate>().is_some()
     }
 
-    fn disown(&self) {
+    pub(crate) fn disown(&self) {
         check!(
             self.subject,
             self.runs.get() == 0,

@@ -1,6 +1,7 @@
 //! An edge's machine: the program that runs the real edge there, and the service manager that keeps it running.
 
 use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::rc::Rc;
 use std::sync::{Arc, Weak};
@@ -30,6 +31,8 @@ pub(crate) struct Edge {
     pub(crate) port: RefCell<Weak<Inbox>>,
     pub(crate) crowd: Crowd,
     pub(crate) purge_list: purges::Copy,
+    /// The admin address of the process that began to serve last.
+    pub(crate) admin: Cell<Option<SocketAddr>>,
     /// To each process that has started to serve, the newest last.
     signals: RefCell<Vec<mpsc::UnboundedSender<Signal>>>,
     /// The process that the service manager watches: the one that it has started, or the last that has taken over.
@@ -65,6 +68,7 @@ impl Edge {
             port: RefCell::default(),
             crowd: Crowd::default(),
             purge_list: purges::Copy::default(),
+            admin: None.into(),
             signals: RefCell::default(),
             main: None.into(),
             has_been_left: false.into(),
@@ -131,6 +135,7 @@ impl Edge {
         story::count(format_args!("an edge starts ({start:?})"));
         note!(WORLD, "process {} serves", kernel::current().id);
         self.main.replace(Some(kernel::current()));
+        self.admin.set(Some(edge.admin_addr()));
         let (sender, mut signals) = mpsc::unbounded_channel();
         self.signals.borrow_mut().push(sender);
         let serve = async {

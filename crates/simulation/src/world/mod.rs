@@ -102,6 +102,7 @@ impl World {
         let settings = Settings::draw();
         let issuer = Issuer::new();
         fs::write(users::KEY_FILE, issuer.key_set()).expect("the folder can be written in");
+        caching::Caching::write_directories();
         let world = Self {
             kinds: draw::some_of(requests::ALL),
             keys: Keys::new(),

@@ -1,10 +1,13 @@
-//! The fleet's purge list. Each edge reads a copy of its own, which may be late or missing.
+//! The fleet's purge list, of which each edge reads a copy that may be late or missing, and purges at one edge.
 
 use std::cell::{Cell, RefCell};
 use std::fs;
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpSocket;
+use tokio::time::{sleep, timeout};
 
 use crate::draw::{below, one_in, spell};
 use crate::kernel;
@@ -65,6 +68,24 @@ pub(crate) fn remove_copy(edge: usize, length: Duration) {
     copy.removed_until.update(|until| until.max(kernel::elapsed() + length));
     _ = fs::remove_file(path(edge));
     write_after(edge, length);
+}
+
+/// Returns whether the edge has confirmed it.
+pub(crate) async fn purge_at(edge: usize, prefix: &str) -> bool {
+    let purge = async {
+        let socket = TcpSocket::new_v4().ok()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into()).ok()?;
+        let mut stream = socket.connect(world().edges[edge].admin.get()?).await.ok()?;
+        stream.write_all(format!("POST /purge?prefix={prefix} HTTP/1.0\r\n\r\n").as_bytes()).await.ok()?;
+        let mut answer = String::new();
+        stream.read_to_string(&mut answer).await.ok()?;
+        Some(answer)
+    };
+    timeout(Duration::from_secs(10), purge)
+        .await
+        .ok()
+        .flatten()
+        .is_some_and(|it| it.contains("\r\n\r\npurged "))
 }
 
 fn path(edge: usize) -> std::path::PathBuf {

@@ -99,10 +99,9 @@ fn words(row: &str) -> Vec<&str> {
 }
 
 fn host_name(text: &str) -> Result<String, String> {
-    match text.parse::<Authority>() {
-        Ok(authority) if !text.contains(['*', '@', ',', ';']) && !authority.host().is_empty() => {
-            Ok(authority.host().trim_end_matches('.').to_ascii_lowercase())
-        }
+    let authority = text.parse::<Authority>();
+    match authority.as_ref().map(|authority| authority.host().trim_end_matches('.')) {
+        Ok(name) if !text.contains(['*', '@', ',', ';']) && !name.is_empty() => Ok(name.to_ascii_lowercase()),
         _ => {
             Err("its host is not one name such as `maps.example.com`: leave it out to purge every host"
                 .into())
@@ -183,6 +182,7 @@ mod tests {
                 "7 /a/*",
                 "7 /a *.test",
                 "7 /a b c",
+                "7 /a .",
                 "7 https://a/b",
             ];
             let place = random.random_range(1..=rows.len());

@@ -78,7 +78,11 @@ impl Network for EdgeNetwork {
     }
 
     fn connect(&self, remote: SocketAddr) -> BoxFuture<'static, io::Result<Box<dyn Stream>>> {
-        connect(Path::ToBackend { edge: self.0, backend: Node::index_at(remote) })
+        let index = Node::index_at(remote);
+        if remote == Node::Edge(index).address() {
+            return connect(Path::ToNeighbour { edge: self.0, neighbour: index });
+        }
+        connect(Path::ToBackend { edge: self.0, backend: index })
     }
 }
 

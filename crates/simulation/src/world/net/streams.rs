@@ -1,9 +1,10 @@
-//! TCP from phones to edges, and from edges to backends. It has delay and no loss.
+//! TCP from phones to edges, and from edges to backends and neighbours. It has delay and no loss.
 //!
 //! What a cut holds up arrives once the cut has ended, even after its sender has died.
 
 use std::collections::VecDeque;
 use std::io;
+use std::net::IpAddr;
 use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
@@ -43,6 +44,10 @@ pub(crate) enum Path {
     ToBackend {
         edge: usize,
         backend: usize,
+    },
+    ToNeighbour {
+        edge: usize,
+        neighbour: usize,
     },
 }
 
@@ -89,7 +94,10 @@ pub(super) async fn connect(path: Path) -> io::Result<Stream> {
     let near = Stream { path, has_dialled: true, incoming: back.clone(), outgoing: there.clone() };
     let far = Stream { path, has_dialled: false, incoming: there, outgoing: back };
     let accepted = match path {
-        Path::FromPhone { way, edge, .. } => join_to_edge(far, way, edge).await,
+        Path::FromPhone { way, edge, .. } => join_to_edge(far, way.address().into(), edge).await,
+        Path::ToNeighbour { edge, neighbour } => {
+            join_to_edge(far, Node::Edge(edge).address().ip(), neighbour).await
+        }
         Path::ToBackend { backend, .. } => world().backends[backend].accept(far),
     };
     sleep(path.latency()).await;
@@ -97,12 +105,12 @@ pub(super) async fn connect(path: Path) -> io::Result<Stream> {
 }
 
 /// An edge listens on a socket of the [kernel]'s.
-async fn join_to_edge(mut far: Stream, way: Way, edge: usize) -> io::Result<()> {
+async fn join_to_edge(mut far: Stream, from: IpAddr, edge: usize) -> io::Result<()> {
     let (report, connected) = oneshot::channel();
     world().runtime.spawn(async move {
         let connect = async {
             let socket = TcpSocket::new_v4()?;
-            socket.bind((way.address(), 0).into())?;
+            socket.bind((from, 0).into())?;
             socket.connect(Node::Edge(edge).address()).await
         };
         match connect.await {
@@ -124,6 +132,9 @@ impl Path {
                 !is_dead && world().cuts.joins(Node::Phone(way.phone), Node::Edge(edge))
             }
             Self::ToBackend { edge, backend } => world().cuts.joins(Node::Edge(edge), Node::Backend(backend)),
+            Self::ToNeighbour { edge, neighbour } => {
+                world().cuts.joins(Node::Edge(edge), Node::Edge(neighbour))
+            }
         }
     }
 
@@ -135,6 +146,7 @@ impl Path {
     fn latency(self) -> Duration {
         match self {
             Self::FromPhone { way, .. } => way.get().round_trip / 2 + draw::up_to(10),
+            Self::ToNeighbour { .. } => Duration::from_micros(100) + draw::up_to(2),
             Self::ToBackend { .. } => {
                 Duration::from_micros(100) + world().settings.backend_distance.mul_f64(rand::random())
             }

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use http::Response;
-use http::header::{CONTENT_ENCODING, ETAG};
+use http::header::{CONTENT_ENCODING, ETAG, VARY};
 use larkwire::{Body, Error};
 
 use crate::story;
@@ -17,11 +17,18 @@ pub(super) async fn undo(
     response: Response<Body>,
 ) -> Result<Response<Body>, Error> {
     let (mut head, body) = response.into_parts();
+    let mut varied = Vec::from_iter(head.headers.get_all(VARY).iter().cloned());
+    // A route with `cors` adds this one.
+    varied.pop_if(|name| name == "origin");
+    let varies = varied.pop_if(|name| name == "accept-encoding").is_some();
+    head.headers.remove(VARY);
+    head.headers.extend(varied.into_iter().map(|name| (VARY, name)));
     let Some(coding) = head.headers.remove(CONTENT_ENCODING) else {
         return Ok(Response::from_parts(head, body));
     };
     let coding = coding.to_str().unwrap_or_default();
     check!(subject, accepted.contains(coding), "it has come in {coding}, to a call that accepts {accepted}");
+    check!(subject, varies, "it has come in {coding}, and does not say that it varies");
     story::count(format_args!("a response comes in {coding}"));
     let packed = &body.bytes(usize::MAX).await?[..];
     let mut plain = Vec::new();

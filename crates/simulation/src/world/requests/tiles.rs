@@ -3,21 +3,29 @@
 use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use http::header::{ACCEPT_ENCODING, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH};
+use http::header::{
+    ACCEPT_ENCODING, ACCEPT_LANGUAGE, CACHE_CONTROL, CONTENT_TYPE, ETAG, IF_NONE_MATCH, VARY,
+};
 use http::{Request, Response, StatusCode};
-use larkwire::Body;
+use larkwire::payment::Verdict;
+use larkwire::tls::ClientTls;
+use larkwire::{Body, ConnectOptions, Connection};
 
 use super::{codings, perhaps_cancelled, url};
 use crate::draw::{self, one_in, pick};
 use crate::world::caching::{SERVED_BY, Terms};
 use crate::world::call::{Answer, Call, Ending, Visit, number};
 use crate::world::edge::MOST_SKEW;
+use crate::world::net::Node;
+use crate::world::net::datagrams::{CELLULAR, Way};
 use crate::world::phone::App;
-use crate::world::{CALM_AT, purges, world};
+use crate::world::settings::SHARED_HOST;
+use crate::world::{CALM_AT, is_stormy, purges, world};
 use crate::{kernel, story};
 
 const TILES: usize = 80;
@@ -30,7 +38,9 @@ struct Tile {
     version: usize,
     image: Bytes,
     sharing: Sharing,
-    /// The writes that apps have seen succeed: by which edge, the version that each made, and when it ended.
+    /// Whether each language has a response of its own.
+    varies: bool,
+    /// The writes and the purges at one edge that were seen to succeed: by which edge, the version that each made, and when it ended.
     edits: Vec<(usize, usize, Duration)>,
     /// The number of each line of the purge list that covers it, and its version by then.
     purges: Vec<(usize, usize)>,
@@ -49,29 +59,69 @@ enum Sharing {
 
 /// A screenful.
 pub(super) async fn load(app: App) {
+    let world = world();
+    if world.settings.caching.is_shared && !world.settings.is_gentle && one_in(4) {
+        let screen = Vec::from_iter((0..30).map(|_| draw::below(TILES)));
+        return load_at(&app, draw::below(world.edges.len()), screen).await;
+    }
     join_all((0..draw::size(30)).map(|_| load_one(app.clone(), any_tile()))).await;
 }
 
 /// Gives the edge that has served it.
 async fn load_one(app: App, tile: usize) -> Option<usize> {
-    let app = &app;
+    load_over(&app, None, tile).await
+}
+
+/// With a `connection` there is one attempt, at one edge.
+async fn load_over(app: &App, connection: Option<&Connection>, tile: usize) -> Option<usize> {
     let (subject, url) = names(tile);
     let _open = world().open(&subject);
     let accepted = pick(codings::ACCEPTED);
-    let call =
-        Call::new(app, &subject, Request::get(url).header(ACCEPT_ENCODING, accepted), Bytes::new(), serve);
+    let call = Call::new(
+        app,
+        &subject,
+        Request::get(url).header(ACCEPT_ENCODING, accepted).header(ACCEPT_LANGUAGE, pick(&["en", "pt"])),
+        Bytes::new(),
+        serve,
+    );
     let mut edge = None;
     let make = async {
-        let mut result = app.client.send(call.to_send()).await;
+        let mut result = match connection {
+            Some(connection) => connection.send(call.to_send()).await,
+            None => app.client.send(call.to_send()).await,
+        };
         if let Ok(response) = result {
             edge = number(response.headers(), SERVED_BY);
+            if response.headers().get("cache-status").is_some_and(|it| it.as_bytes().ends_with(b"neighbour"))
+            {
+                story::count("a tile comes from a neighbour");
+            }
             result = codings::undo(&subject, accepted, response).await;
         }
         call.end(result).await
     };
-    let Some(Ending::Answered(answer)) = perhaps_cancelled(&subject, make).await else { return None };
-    check_tile(&call, &answer, edge.expect("the route sets it"));
+    match perhaps_cancelled(&subject, make).await? {
+        Ending::Answered(answer) => check_tile(&call, &answer, edge.expect("the route sets it")),
+        Ending::Refused(_, Verdict::Unavailable) if connection.is_some() => {
+            call.disown();
+            return None;
+        }
+        _ => return None,
+    }
     edge
+}
+
+/// Loads `tiles` at once from one edge, as soon as that serves.
+async fn load_at(app: &App, edge: usize, tiles: impl IntoIterator<Item = usize>) {
+    let mut options =
+        ConnectOptions::new(ClientTls::from_pem(world().keys.roots().as_bytes()).expect("it is one"));
+    options.network = Arc::new(Way { phone: app.phone.index, radio: CELLULAR });
+    while !world().edges[edge].is_at_rest() && is_stormy() {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    if let Ok(connection) = Connection::connect(Node::Edge(edge).address(), SHARED_HOST, &options).await {
+        join_all(tiles.into_iter().map(|tile| load_over(app, Some(&connection), tile))).await;
+    }
 }
 
 fn check_tile(call: &Call, answer: &Answer, served_by: usize) {
@@ -95,6 +145,13 @@ fn check_tile(call: &Call, answer: &Answer, served_by: usize) {
                 story::fail(subject, format_args!("call {} has got a private response of another", call.id))
             }
         };
+        let [own, others] = [call, &answer.call].map(|call| &call.request.headers()[ACCEPT_LANGUAGE]);
+        check!(
+            subject,
+            !tile.varies || own == others,
+            "call {} has got the tile in another's language",
+            call.id
+        );
         let age = call.began.saturating_sub(answer.made);
         let is_in_date = age <= Duration::from_secs(seconds + 1) + MOST_SKEW;
         check!(subject, is_in_date, "call {} has got a response that was {age:?} old", call.id);
@@ -103,7 +160,7 @@ fn check_tile(call: &Call, answer: &Answer, served_by: usize) {
             check!(
                 subject,
                 !is_outdated,
-                "call {} has got version {version} from edge-{edge}, which had written {edited}",
+                "call {} has got version {version} from edge-{edge}, which had written or purged it for {edited}",
                 call.id
             );
         }
@@ -128,8 +185,8 @@ pub(super) async fn redraw(app: App) {
     let (subject, _) = names(tile);
     let _open = world.open(&subject);
     let Some(edge) = load_one(app.clone(), tile).await else { return };
-    if !world.settings.caching.has_purge_list {
-        return;
+    if !world.settings.caching.has_purge_list || one_in(3) {
+        return redraw_for_one_edge(app, tile, edge).await;
     }
     let pause = purges::TAKES + draw::up_to(700);
     if !world.settings.is_gentle && kernel::elapsed() + pause < CALM_AT && one_in(4) {
@@ -138,12 +195,8 @@ pub(super) async fn redraw(app: App) {
     }
     let prefix = if one_in(8) { "/tiles".into() } else { format!("/tiles/{tile}.png") };
     let number = world.purge_list.add(prefix);
-    with_tile(&subject, |tile| {
-        tile.version += 1;
-        tile.image = image();
-        tile.purges.push((number, tile.version));
-        note!(subject, "is redrawn as version {}, with purge {number}", tile.version);
-    });
+    let version = draw_anew(&subject);
+    with_tile(&subject, |tile| tile.purges.push((number, version)));
     if one_in(3) {
         world.purge_list.add("/fonts".into());
     }
@@ -156,6 +209,34 @@ pub(super) async fn redraw(app: App) {
             drop(open);
         });
     }
+}
+
+/// The same with a purge at one edge, which is often killed next. Its neighbours still have the old tile.
+async fn redraw_for_one_edge(app: App, tile: usize, edge: usize) {
+    let (subject, _) = names(tile);
+    let version = draw_anew(&subject);
+    if purges::purge_at(edge, &format!("/tiles/{tile}.png")).await {
+        note!(subject, "edge-{edge} has purged it");
+        story::count("an edge confirms a purge");
+        with_tile(&subject, |tile| tile.edits.push((edge, version, kernel::elapsed())));
+    }
+    if !world().settings.is_gentle && is_stormy() && one_in(8) {
+        note!(subject, "edge-{edge} is killed");
+        world().edges[edge].machine.processes().iter().for_each(|process| process.kill());
+        let screen = Vec::from_iter((0..draw::size(30)).map(|_| draw::below(TILES)));
+        load_at(&app, edge, [tile].into_iter().chain(screen)).await;
+    }
+    load_one(app, tile).await;
+}
+
+/// Gives its new version.
+fn draw_anew(subject: &Rc<str>) -> usize {
+    with_tile(subject, |tile| {
+        tile.version += 1;
+        tile.image = image();
+        note!(subject, "is redrawn as version {}", tile.version);
+        tile.version
+    })
 }
 
 /// Writes a tile, and reads it meanwhile and afterwards.
@@ -194,8 +275,8 @@ pub(super) async fn edit(app: App) {
 
 async fn serve(visit: Visit) -> Response<Body> {
     visit.call.run();
-    let (version, image, sharing) =
-        with_tile(&visit.call.subject, |tile| (tile.version, tile.image.clone(), tile.sharing));
+    let (version, image, sharing, varies) =
+        with_tile(&visit.call.subject, |tile| (tile.version, tile.image.clone(), tile.sharing, tile.varies));
     let control = match sharing {
         Sharing::Private => "private, max-age=60".into(),
         Sharing::Unmarked => "max-age=3600".into(),
@@ -207,6 +288,7 @@ async fn serve(visit: Visit) -> Response<Body> {
     tokio::time::sleep(draw::spell(400)).await;
     let tag = format!("\"{version}\"");
     let head = Response::builder().header(CACHE_CONTROL, control).header(ETAG, &tag).header(VERSION, version);
+    let head = if varies { head.header(VARY, ACCEPT_LANGUAGE) } else { head };
     let answer = Answer::new(&visit, head.header(CONTENT_TYPE, "application/x-protobuf"), image);
     if visit.headers.get(IF_NONE_MATCH).is_some_and(|known| known == &tag) {
         let mut unchanged = answer.response.clone().map(|_| Body::empty());
@@ -251,6 +333,7 @@ fn with_tile<T>(subject: &Rc<str>, work: impl FnOnce(&mut Tile) -> T) -> T {
         version: 0,
         image: image(),
         sharing: if one_in(5) { pick(&[Sharing::Private, Sharing::Unmarked]) } else { public() },
+        varies: one_in(4),
         edits: Vec::new(),
         purges: Vec::new(),
     };
