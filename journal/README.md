@@ -64,6 +64,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [directory](directory.md) | How do phones find their city, and share out a fault? |
 | [waiting](waiting.md) | What may a waiting phone send, and what happens to its limits while it is suspended or policed? |
 | [edge-hosts](edge-hosts.md) | Which hosts may an edge speak for? |
+| [phone-cost](phone-cost.md) | Why had a phone's instructions for a request risen? |
 | [phone-trust](phone-trust.md) | What does a pin prove, and what becomes of a proxy or a P-521 root? |
 | [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
 | [upload-progress](upload-progress.md) | What is counted on each wire? |

@@ -60,3 +60,29 @@ Small requests' p99 there is 1.01 of what it was, and that of connected phones 1
 So `fast-driving` misses the limit of 3%. Its uplink crawls, and a phone runs this estimator too. Keeping it to servers is the next thing to try.
 
 **Wrong guess.** We expected the quadratic law to win, since it predicted the lab's delays well. It fitted the emulator's uniform jitter, and nothing else.
+
+## A second look
+
+Two misses were left: 1.27 of the floor on `jittery`, and `fast-driving`. [studies/jitter-switches.patch](studies/jitter-switches.patch), which applies to 6b145670, has these switches. The figures are on the tuning apps.
+
+**`fast-driving` was not the estimator.** Keeping it to servers changed no figure at all, and turning it off did not help. Over six seeds of 120 phones, every variant's small p99 lay between 1.01 and 1.03 of the old rules',
+and so did that of 0.5.0 itself. That p99 is 2.2 s, and depends on which requests meet the link's stalls. So the 4.5% was mostly within what this measure can tell.
+
+| Each by itself, on `jittery` | Screen p99, over the last section's | |
+| --- | --- | --- |
+| A margin of 4.5 steps, and at most 12 | 0.95 | With 4 steps and a faster first window, small p99 on `steady-city` was 4% worse |
+| A first window that is paced a third faster | 0.97 | Small p99 on `city` 5% worse |
+| A first window that is paced by the least round trip | 0.98 | A policer then drops 5.4%, over the tests' limit of 5% |
+| A first round of at most 130 ms | 0.97 | That is just this link's rate, so it was not taken |
+| Steeper first probes, no hold-up in the first rounds, a wider window, no caution at a burst's start, no making way | 0.99 to 1.02 | |
+
+What a wider margin costs on `steady-city` comes from the swings of its rate, which pass for jitter although the target queue already allows for them. So hold-up is now forgotten while the rate swings. That took the cost there from 1.06 to 1.02 of the old rules'.
+Taking the hold-up off the extra queue did less (1.05), and so did forgetting it on a link that stalls.
+
+A margin of 4 steps then failed the test that a lost packet delays no other stream, on a link with no jitter: the sender's own bursts passed for more hold-up. So the first 16 ms are left out in place of 8, and the margin is 5.5 steps.
+That allows less than before for slight jitter, and more for heavy.
+
+On the held-out apps a screen's p99 is 3,150 ms, from 3,270. That is 1.24 of the report's floor, and about 1.17 of the study's. The margin of 4 steps had 3,080.
+
+**What stands in the way.** `city`, with a quarter of the jitter, is at 1.16 of the report's floor, which has no loss and no handshake. In a trace of a first screen, the link ran at three quarters of its rate for the first 0.4 s, and was nearly full after that.
+Each faster start that was tried costs small requests or a policed link.
