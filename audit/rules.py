@@ -96,8 +96,6 @@ def exact_requests(record: Record) -> Cases:
             got = without(got, {"range", "if-range"})
         if order.kind == "map":  # The cache may ask whether what it has still holds.
             got = without(got, {"if-none-match"})
-        if got and got[-1][0] == "x-request-id" and re.fullmatch("[0-9a-f]{32}", got[-1][1]):
-            got.pop()  # The edge that keeps an access log names the request.
         if record.facts["setup"]["gateway"]:
             sent.append(["x-asked-for", order.target])
             if order.kind == "map":  # The cache fetches one plain body for all codings.

@@ -218,7 +218,6 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.exact_requests, "the rest of another version", ask_for_rest(tag='"other"')),
     (rules.exact_requests, "two headers swapped", swap_tags),
     (rules.exact_requests, "a secret forwarded", lambda r: run_of(r, "ride")["headers"].append(["larkwire-x", "1"])),
-    (rules.exact_requests, "a stray ID", lambda r: run_of(r, "ride")["headers"].append(["x-request-id", "7"])),
     (rules.exact_requests, "no rewrite", lambda r: r.facts["setup"].update(gateway=True)),
     (rules.exact_requests, "an early write", lambda r: run_of(r, "post")["headers"].append(rules.EARLY_MARK)),
     (rules.exact_requests, "an early read that names another method", override_early),
