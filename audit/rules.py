@@ -476,7 +476,7 @@ def features_are_used(record: Record) -> Cases:
     setup, sends = record.facts["setup"], record.sends
     if setup["cache"]:
         statuses = [dict(send.ending.get("headers", [])).get("cache-status", "") for send in sends]
-        for word in ("hit", "collapsed", "stale"):
+        for word in ("hit", "collapsed", "stale", *["neighbour"] * setup["shares"]):
             yield unless(any(word in status for status in statuses), f"no cache-status had {word}")
     if setup["gateway"]:
         yield unless(any("content-encoding" in dict(send.ending.get("headers", [])) for send in sends), "no gzip")

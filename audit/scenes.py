@@ -311,6 +311,12 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "gateway": Scene(
             Setup(CITY, cache=True, settles=True, gateway=True), gateway_faults, Habits(rest=2, maps=True), ("patient",)
         ),
+        "city-cache": Scene(
+            Setup(CITY, tcp=True, cache=True, directory=True, gateway=True, shares=True),
+            gateway_faults,
+            Habits(rest=2, maps=True),
+            ("patient",),
+        ),
     }
 
 

@@ -134,6 +134,8 @@ class Setup:
     settles: bool = False
     # Routes compress, rewrite their prefix and set a header. Pools are sticky, and purges go by a list.
     gateway: bool = False
+    # The edges of the directory are in one city, and share their caches.
+    shares: bool = False
 
 
 class System:
@@ -166,7 +168,8 @@ class System:
 
     def list_edges(self, indices: Iterable[int]) -> None:
         draft = self.folder / "edges.new"
-        draft.write_text("".join(f"{self.host(index)}:{LINK} city{index % 2} zone{index}\n" for index in indices))
+        cities = 1 if self.setup.shares else 2
+        draft.write_text("".join(f"{self.host(index)}:{LINK} city{index % cities} zone{index}\n" for index in indices))
         draft.replace(self.folder / "edges.txt")
 
     def processes(self) -> list[Process]:
@@ -260,6 +263,8 @@ class System:
             text += f'http3.idle_timeout = "{setup.idle_timeout}"\n'
         if setup.directory:
             text += f'directory = "edges.txt"\nlisted_as = "{host}:{LINK}"\n'
+        if setup.shares:
+            text += "share_cache = true\n"
         if setup.cache:
             text += 'cache_budget = "1MiB"\n'  # So that responses are evicted too.
         if setup.gateway:

@@ -49,6 +49,29 @@ Each has a seeded violation that its rule must catch.
 - Responses seemed to be cut at random. The test's h2c backend sent a control byte in a header, and the cuts ended when it stopped.
 - A copy of early data seemed never to run at a second edge. An earlier copy from another address had probably taken its connection ID.
 
+## The gateway, the city's cache and overload
+
+The same method was used again when these landed. Again load and faults found no wrong answer, and one sentence of the manual at a time found all that follows.
+
+| Bug | What was assumed | What happened |
+| --- | --- | --- |
+| F2760 | | A sticky pool ignored the verified user |
+| F2761 | A backend that refuses a certificate sends an alert | Python's asyncio only closes, and 7 of 16 payments were left in doubt |
+| F2762, F2763 | A weak ETag ends every resumption | A compressed download cannot go on, which the manual now says. A date in `if-range` got plain bytes after gzip |
+| F2764 | Only guards must follow other ways to a path | A client forged a header that a route sets, by `/h.json` or a rewrite |
+| F2765, F2766 | | A rewritten route's guards missed its direct path, and `deny_from` missed a mapped address |
+| F2767 | A credential's name sounds like one | `cache_default_ttl` gave the answer for one `x-rider-id` to another caller |
+| F2768 | A parameter has one spelling | A decoded token was stored, and a write missed its URL |
+| F2769 | | A partner whose API key had a header of its own never got a replay |
+| F2770 | An empty file of keys is a mistake | The reload failed, so the last key could not be revoked |
+| F2771 | A request over TCP that is no write is a tile | The query before a payment waited 20 to 41 s at an overloaded edge |
+
+Nothing was found in listed purges, shared caches, renewals, rotations, spans, the runbook for a lost region, OkHttp's interceptors, or subscriptions, outboxes, files and tickets through Kotlin and Swift.
+
+The audit now has scenes for settling, subscriptions, the outbox, saved tickets, a gateway and a shared cache. Its table of attempts has no unique column for the payment, since that would hide an edge that runs a second attempt with no void. Its new apps are runs of the command, so they can be killed, and its actors still build against 0.5.0.
+
+One wrong guess: the runbook seemed to run a payment twice. The script could prepare two handles for one order, and no payment ran twice once it could not.
+
 ## Not tried
 
-Kotlin, Swift and OkHttp, gRPC and WebSockets, and `check-backend`. The audit has no scene with `settle_path`, subscriptions, the outbox or saved tickets, and its backends ignore `Range`. The checks above were scripts that are not kept, so only the simulation and the ordinary suites repeat them.
+gRPC, WebSockets, `check-backend`, the container image, and Swift on an Apple system. The audit's backends ignore `Range`, and it has no tokens or API keys. The other checks above were scripts that are not kept, so only the simulation and the ordinary suites repeat them.
