@@ -59,7 +59,7 @@ class Site:
         common = (
             f"--edges {','.join(edges)} --ca cert.pem --seed {self.args.seed} --max-silence {self.args.max_silence}"
         )
-        return self.start(self.args.offers, "drivers", *f"{common} {flags}".split())
+        return self.start(self.args.offers, "drivers", *f"{common} {flags}".split(), *["--plain"] * self.args.plain)
 
 
 def sleep_until(moment: float) -> None:
@@ -176,6 +176,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--scheme", choices=("h2c", "http"), default="h2c")
     parser.add_argument("--max-silence", type=float, default=3)
+    parser.add_argument("--plain", action="store_true", help="have the apps read and reopen their streams themselves")
     parser.add_argument("--relayed", action="store_true", help="in calm, put a `larkwire link` before each edge")
     args = parser.parse_args()
     for case in args.cases:

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures what a kill, a take-over and a tunnel cost a long download on `city`, beside a quiet one.
 
-Usage: bench/transfers.py LARKWIRE [--phone-program LARKWIRE] [--megabytes N] [--seed N]
+Usage: bench/transfers.py LARKWIRE [--phone-program LARKWIRE] [--megabytes N] [--seed N] [--app-resumes]
 
 The scenes run side by side, each with three edges of its own. A fault's loss is the time that the download took for the
 bytes around it, less what the quiet download took for the same bytes, and less the tunnel itself.
@@ -29,6 +29,7 @@ FAULT_AT = 10
 TUNNEL = 12
 # Longer than an old edge's drain, at whose end it might cut the download.
 WINDOW = 45
+MOST_CALLS = 10
 SCENES = {
     "quiet": [],
     "kill": ["kill"],
@@ -47,6 +48,7 @@ class Download:
     is_whole: bool = False
     error: str = ""
     requests: int = 0
+    calls: int = 0
 
     def time_of(self, total: int) -> float:
         return self.times[min(bisect.bisect_left(self.totals, total), len(self.times) - 1)]
@@ -112,28 +114,36 @@ def run(args: argparse.Namespace, content: bytes, faults: list[str]) -> Download
         stage.epoch = time.time()
         trust = ["--edge", ",".join(links), "--ca", "cert.pem", "--server-name", NAME]
         command = [args.phone_program or args.larkwire, "request", *trust, f"https://{NAME}/map.zip"]
-        phone = stack.enter_context(subprocess.Popen(command, cwd=folder, stdout=-1, stderr=-1, bufsize=0))
-        stack.callback(phone.kill)
 
         def play() -> None:
             for fault, second in times.items():
                 stage.sleep_until(second)
-                serving = next(index for index in range(3) if callers[index] and edges[index].poll() is None)
+                # The download may still be recovering from the last fault.
+                while not (live := [index for index in range(3) if callers[index] and edges[index].poll() is None]):
+                    time.sleep(0.1)
+                serving = live[0]
                 if fault == "kill":
                     edges[serving].kill()
                 elif fault == "take-over":
                     stage.start("successor", commands[serving])
 
         threading.Thread(target=play, daemon=True).start()
-        assert phone.stdout and phone.stderr
         download, digest, total = Download([0.0], [0]), hashlib.sha256(), 0
-        while piece := phone.stdout.read(1 << 20):
-            digest.update(piece)
-            total += len(piece)
-            download.times.append(time.time() - stage.epoch)
-            download.totals.append(total)
-        download.is_whole = phone.wait() == 0 and digest.digest() == hashlib.sha256(content).digest()
-        download.error = phone.stderr.read().decode().strip()
+        while download.calls < (MOST_CALLS if args.app_resumes else 1):
+            download.calls += 1
+            rest = ["-H", f"range: bytes={total}-", "-H", 'if-range: "1"'] if total else []
+            phone = stack.enter_context(subprocess.Popen(command + rest, cwd=folder, stdout=-1, stderr=-1, bufsize=0))
+            stack.callback(phone.kill)
+            assert phone.stdout and phone.stderr
+            while piece := phone.stdout.read(1 << 20):
+                digest.update(piece)
+                total += len(piece)
+                download.times.append(time.time() - stage.epoch)
+                download.totals.append(total)
+            download.error = phone.stderr.read().decode().strip()
+            if phone.wait() == 0:
+                download.is_whole = digest.digest() == hashlib.sha256(content).digest()
+                break
         download.requests = sum(map(len, callers))
         return download
 
@@ -144,6 +154,7 @@ def main() -> None:
     parser.add_argument("--phone-program", type=lambda path: Path(path).resolve())
     parser.add_argument("--megabytes", type=int, default=100)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--app-resumes", action="store_true", help="ask for the rest after a failure, as an app could")
     args = parser.parse_args()
     content = random.Random(args.seed).randbytes(args.megabytes * 1_000_000)
     with ThreadPoolExecutor(len(SCENES)) as pool:
@@ -160,7 +171,7 @@ def main() -> None:
         gaps = sorted(later - sooner for sooner, later in zip(download.times, download.times[1:], strict=False))
         longest = ", ".join(f"{gap:.1f}" for gap in gaps[:-4:-1])
         print(
-            f"{name}: whole in {download.times[-1]:.1f} s, by {download.requests} requests; lost {own - usual - tunnel:.1f} s; longest gaps {longest} s"
+            f"{name}: whole in {download.times[-1]:.1f} s, by {download.calls} calls and {download.requests} requests; lost {own - usual - tunnel:.1f} s; longest gaps {longest} s"
         )
 
 

@@ -11,19 +11,21 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use anyhow::ensure;
 use bytes::Bytes;
 use clap::Parser;
+use futures_util::stream::LocalBoxStream;
 use futures_util::{StreamExt, future, stream};
 use http::{Request, Response};
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo};
-use larkwire::client::StreamState;
+use larkwire::client::{Recorder, StreamState};
 use larkwire::net::{Datagram, Network, Socket, Transmit};
 use larkwire::tls::ClientTls;
 use larkwire::{Body, Client, MaxSilence};
 use larkwire_lab::fleet::Tower;
 use larkwire_lab::link::LinkSpec;
 use serde_json::json;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 #[derive(Parser)]
@@ -66,6 +68,9 @@ struct Drivers {
     new_address: bool,
     #[arg(long, default_value_t = 3.0)]
     max_silence: f64,
+    /// Each app reads the stream itself and reopens it when it fails, as it would with no subscriptions.
+    #[arg(long)]
+    plain: bool,
     /// The edges' addresses are those of relays, which give each socket a link of its own.
     #[arg(long)]
     relayed: bool,
@@ -161,6 +166,16 @@ impl Drivers {
         reports.into_iter().try_for_each(|report| report.map(|report| println!("{report}")))
     }
 
+    fn subscribe(&self, client: &Client, url: String) -> anyhow::Result<Offers> {
+        let limit = MaxSilence::new(Duration::from_secs_f64(self.max_silence));
+        let subscription = client.subscribe(Request::get(url).extension(limit).body(())?);
+        let state = subscription.state();
+        let offers = stream::unfold(subscription, async |mut subscription| {
+            Some((subscription.next().await?.map(|event| event.data), subscription))
+        });
+        Ok((offers.boxed_local(), state))
+    }
+
     /// It fails at an offer that is not the next one.
     async fn drive(&self, driver: u32, client: Client) -> anyhow::Result<serde_json::Value> {
         until(self.epoch - self.ramp * (1.0 - 0.8 * f64::from(driver) / f64::from(self.drivers))).await;
@@ -168,17 +183,13 @@ impl Drivers {
         let plan = [name.into(), self.epoch, self.gap, self.seconds];
         let host = &self.server_name;
         let url = format!("https://{host}/offers/{}", plan.map(|number| number.to_string()).join("/"));
-        let limit = MaxSilence::new(Duration::from_secs_f64(self.max_silence));
-        let mut subscription = client.subscribe(Request::get(url).extension(limit).body(())?);
-        let state = subscription.state();
+        let (mut offers, state) =
+            if self.plain { read_plainly(&client, url) } else { self.subscribe(&client, url)? };
         let mut waits = Vec::new();
         let take_offers = async {
             for (offer, time) in offer_times(plan).enumerate() {
-                let event = subscription.next().await.transpose()?;
-                ensure!(
-                    event.as_ref().is_some_and(|it| it.data == offer_text(name, offer)),
-                    "{event:?} is not {offer}"
-                );
+                let data = offers.next().await.transpose()?;
+                ensure!(data == Some(offer_text(name, offer)), "{data:?} is not {offer}");
                 waits.push([time - self.epoch, now() - time]);
             }
             until(self.epoch + self.seconds).await;
@@ -213,6 +224,44 @@ impl Drivers {
             json!({"edge": edge, "waits": waits, "lost": lost, "connections": stats.connections, "rescues": stats.moves}),
         )
     }
+}
+
+/// The data of each offer, and where their stream is.
+type Offers = (LocalBoxStream<'static, Result<String, larkwire::Error>>, watch::Receiver<StreamState>);
+
+fn read_plainly(client: &Client, url: String) -> Offers {
+    let (state, states) = watch::channel(StreamState::Opening(None));
+    let (offers, mut taken) = tokio::sync::mpsc::unbounded_channel();
+    let client = client.clone();
+    let mut count = 0usize;
+    let mut read_once = async move || -> anyhow::Result<()> {
+        let recorder = Recorder::default();
+        let mut request = Request::get(&url).extension(recorder.clone());
+        if let Some(last) = count.checked_sub(1) {
+            request = request.header("last-event-id", last);
+        }
+        let mut body = client.send(request.body(())?).await?.into_body();
+        if let Some(attempt) = recorder.read().and_then(|mut record| record.attempts.pop()) {
+            state.send_replace(StreamState::Open(attempt.edge));
+        }
+        let mut text = String::new();
+        while let Some(frame) = body.frame().await {
+            text += str::from_utf8(&frame?.into_data().unwrap_or_default())?;
+            while let Some((event, rest)) = text.split_once("\n\n") {
+                offers.send(Ok(event.split_once("data: ").unwrap_or_default().1.to_owned()))?;
+                count += 1;
+                text = rest.to_owned();
+            }
+        }
+        Ok(())
+    };
+    tokio::spawn(async move {
+        loop {
+            _ = read_once().await;
+            sleep(Duration::from_millis(100)).await;
+        }
+    });
+    (stream::poll_fn(move |cx| taken.poll_recv(cx)).boxed_local(), states)
 }
 
 /// At `moves_at` each open socket stops getting packets, and its next ones leave from another port.
