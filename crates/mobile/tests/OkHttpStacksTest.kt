@@ -55,8 +55,6 @@ private enum class Flow(override val isSound: Boolean) : Part {
 
 private data class Token(val isFirst: Boolean, val isDerived: Boolean, val isTagged: Boolean, val isEmpty: Boolean, val isAtPayment: Boolean) : Part {
     override val isSound get() = false
-    /** Once the payment has been refused, it may go beside that. */
-    val mayBeAside get() = !isFirst && isTagged
 }
 
 /** It follows a redirect that OkHttp has left alone. */
@@ -118,6 +116,9 @@ private class Purchase(val stack: Stack) {
     val path = "/v1/${stack.redirect?.action ?: if (stack.fault == Fault.PAYMENT) "guarded-crash" else "guarded"}/$order"
     private val outbox by lazy(::prepare)
 
+    /** An interceptor has answered a 401 with a token request that may go beside a payment. */
+    private var mayHaveSentToken = false
+
     private fun prepare() = runBlocking { prepared(path) }
 
     private fun olderForm() = post("/v0/guarded/$order", "cents=1250").build().authorized()
@@ -143,7 +144,11 @@ private class Purchase(val stack: Stack) {
         val own = "$edge/open/${if (stack.fault == Fault.TOKEN) "crash/token-$order" else "token/valid"}?of=$order"
         val request = (if (isDerived) chain.request().newBuilder() else Request.Builder()).url(if (isAtPayment) edge + path else own)
         if (isTagged) request.marked(Kind.REPEATABLE)
-        chain.proceed(request.post(if (isEmpty) NOTHING else RequestBody.create(null, "refresh")).build()).use {
+        val token = request.post(if (isEmpty) NOTHING else RequestBody.create(null, "refresh")).build()
+        val isBare = token.header("Idempotency-Key") == null && token.tag(Handle::class.java) == null
+        val isVouchedFor = isTagged && chain.request().tag(Kind::class.java) != Kind.REPEATABLE
+        if (!isFirst && stack.place == 0 && isBare && isVouchedFor && token.body() !== chain.request().body()) mayHaveSentToken = true
+        chain.proceed(token).use {
             if (it.body()!!.string() != "fresh") throw IOException("no token")
         }
         return chain.proceed(chain.request().authorized())
@@ -199,7 +204,7 @@ private class Purchase(val stack: Stack) {
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
             val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.filterIsInstance<LarkwireException>().firstOrNull()?.own
             val handles = listOfNotNull((outcome as? RequestException.OutcomeUnknown)?.handle, shared.handle(call))
-            val records = recordsOf(order).filterNot { it.kind == "token" && stack.parts.any { part -> part is Token && part.mayBeAside } }
+            val records = recordsOf(order).filterNot { it.kind == "token" && it.key == "none" && mayHaveSentToken }
             val earlier = charges
             charges = records.filter { it.kind == "charge" }
             val own = charges.filterIndexed { index, it -> index >= earlier.size || stack.mark != Mark.NONE || it.key == "theirs-$order" }

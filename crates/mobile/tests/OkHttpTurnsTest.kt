@@ -113,6 +113,12 @@ private suspend fun retries() {
             assertEquals(300_004, ours { settings(); addInterceptor(retryingUpTo(1)) }.fetch(post("/open/long-failure/$name")).length)
         }
     }
+    test("the trailers of a failure that was cut short fail as its body does") { name ->
+        ours { addInterceptor(retryingUpTo(1)) }.newCall(post("/open/cut-failure/$name").build()).execute().use { response ->
+            assertFailsWith<IOException> { response.body()!!.bytes() }
+            assertFailsWith<IOException> { response.trailers() }
+        }
+    }
     test("a retry to which a later interceptor gives other headers does not get the first one's failure") { name ->
         var account = 0
         val signingIn = rewriting { it.newBuilder().header("Authorization", "account ${account++}").build() }

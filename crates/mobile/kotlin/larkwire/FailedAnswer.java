@@ -30,6 +30,8 @@ final class FailedAnswer implements Trailers.Body {
     private volatile Buffer copy = new Buffer();
     /** Null until the body has been read to its end. */
     private volatile Headers trailers;
+    /** Why it never will be. gRPC clients ask for the trailers after a failed read, and expect an IOException. */
+    private volatile IOException failure;
     private int repeats;
 
     FailedAnswer(okhttp3.Call call, okhttp3.Response response) {
@@ -44,6 +46,10 @@ final class FailedAnswer implements Trailers.Body {
 
     /** The response, for the interceptors to read. */
     okhttp3.Response first() throws IOException {
+        if (response.body().contentLength() == 0) {
+            // An empty body need not be read or closed.
+            readRest();
+        }
         return with(this, response.newBuilder());
     }
 
@@ -88,13 +94,19 @@ final class FailedAnswer implements Trailers.Body {
                 forget();
             }
             return count;
+        } catch (IOException failed) {
+            failure = failed;
+            throw failed;
         } finally {
             reading.unlock();
         }
     }
 
     @Override
-    public Headers trailers() {
+    public Headers trailers() throws IOException {
+        if (trailers == null && failure != null) {
+            throw failure;
+        }
         return trailers;
     }
 
@@ -113,6 +125,7 @@ final class FailedAnswer implements Trailers.Body {
                 reading.unlock();
             }
         }
+        failure = failure == null ? new IOException("closed") : failure;
         response.close();
     }
 
