@@ -176,7 +176,8 @@ impl Call {
     /// Checks the client's result and its record, and reads all of its body.
     pub(crate) async fn end(&self, result: Result<Response<Body>, Error>) -> Ending {
         let ending = self.read(result).await;
-        let record = self.record();
+        // A bare connection keeps no record.
+        let Some(record) = self.recorder.read() else { return ending };
         check!(
             self.subject,
             self.is_told_by(&record, &ending),
