@@ -56,7 +56,7 @@ def start_edge(rig: Rig, backend: int, collector: int) -> tuple[subprocess.Popen
 
 
 def ask(rig: Rig, url: str, *flags: str) -> str:
-    return run("larkwire", "request", url, f"--ca={rig.cert}", *flags).stdout
+    return run("larkwire", "request", url, f"--ca={rig.cert}", "--http3-only", *flags).stdout
 
 
 def test_a_payment_joins_its_clients_trace_with_a_span_for_each_step(rig: Rig) -> None:
@@ -65,7 +65,7 @@ def test_a_payment_joins_its_clients_trace_with_a_span_for_each_step(rig: Rig) -
     with socket.create_server((HOST, 0)) as backend:
         edge, url, _ = start_edge(rig, backend.getsockname()[1], port)
         headers = [f"traceparent: 00-{TRACE}-{PARENT}-01", "idempotency-key: 0123456789abcdef", "authorization: ann"]
-        flags = [f"-H{header}" for header in headers]
+        flags = ["--http3-only", *(f"-H{header}" for header in headers)]
         phone = rig.start("phone", "larkwire", "request", f"{url}/pay?card=7", f"--ca={rig.cert}", "-d10 EUR", *flags)
         request = b""
         while not request.startswith(b"POST"):

@@ -167,7 +167,8 @@ impl Site {
     /// Sends a request by a client that exits as soon as it has the response, which the backend gives after a pause.
     /// Returns the head that the backend has got.
     async fn ask_by_command(&mut self, flags: &[&str]) -> String {
-        let mut command = self.stage.command(["request", &format!("https://{}/a", self.edge.address())]);
+        let mut command =
+            self.stage.command(["request", "--http3-only", &format!("https://{}/a", self.edge.address())]);
         let (output, _stream) =
             tokio::join!(command.arg("--ca").arg(self.stage.root()).args(flags).output(), async {
                 let mut stream = self.asked.recv().await.unwrap();
@@ -210,7 +211,8 @@ async fn a_requests_time_is_split_and_its_backend_gets_its_id() {
 #[tokio::test]
 async fn a_response_that_is_never_acknowledged_has_its_line_by_the_time_that_the_edge_stops() {
     let mut site = Site::start("").await;
-    let mut command = site.stage.command(["request", &format!("https://{}/a", site.edge.address())]);
+    let mut command =
+        site.stage.command(["request", "--http3-only", &format!("https://{}/a", site.edge.address())]);
     let mut phone = Process::start(command.arg("--ca").arg(site.stage.root())).unwrap();
     let mut stream = site.asked.recv().await.unwrap();
     phone.kill().await.unwrap();

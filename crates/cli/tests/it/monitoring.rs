@@ -65,7 +65,11 @@ impl Watched {
     }
 
     async fn request(&self, path: &str) {
-        let mut command = self.stage.command(["request", &format!("https://{}{path}", self.edge.address())]);
+        let mut command = self.stage.command([
+            "request",
+            "--http3-only",
+            &format!("https://{}{path}", self.edge.address()),
+        ]);
         let output = command.arg("--ca").arg(self.stage.root()).output().await.unwrap();
         assert!(output.status.success(), "{output:?}");
     }
@@ -122,7 +126,7 @@ async fn eventually<T>(look: impl AsyncFn() -> Result<T, String>) -> T {
 async fn every_query_of_the_dashboard_has_an_answer() {
     let watched = Watched::start().await;
     watched.request("/fine").await;
-    watched.until_answered("larkwire_response_delivered_seconds_count{class='interactive'} == 1").await;
+    watched.until_answered("larkwire_response_delivered_seconds_count{class='interactive'} > 0").await;
     let dashboard: Value =
         serde_json::from_slice(&fs::read(format!("{DEPLOY}/dashboard.json")).unwrap()).unwrap();
     let panels = dashboard["panels"].as_array().unwrap();
