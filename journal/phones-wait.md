@@ -37,3 +37,13 @@ The first version also gave backends an `x-request-id` whenever the log was on. 
 OpenTelemetry's tracer would have built each span on the worker, and its batch processor needs a thread. A worker now only queues the record. A task beside the admin address makes the spans, and gives them to the crates' exporter. The exporter's retries are off, since without its own runtime feature they sleep the thread.
 
 The OpenTelemetry Collector is in neither Debian nor conda-forge, and conda-forge's Jaeger is from before OTLP. So the test uses Rotel, from its makers' package.
+
+## What it costs
+
+`bench/reports.py` ran 5,000 small requests a second through one worker, on a busy machine. Each edge ran beside another at the same time, and the two swapped cores. A request took 58 to 67 µs there, and two runs of the same edge differed by 0.7 µs.
+
+| | µs more for a request, in each run |
+| --- | --- |
+| The default, beside the build before this round's gateway, cache and histograms | 1.2, 0.0, 1.0, 1.8 |
+
+That first row has all of the round's changes in it. In a profile of 25,000 samples, the three functions that follow a response took 0.32% of the edge's CPU, which is 0.2 µs. Half of that is finding the stream once more, in `Quic::follow`. The series itself took 0.08%.
