@@ -40,10 +40,16 @@ The OpenTelemetry Collector is in neither Debian nor conda-forge, and conda-forg
 
 ## What it costs
 
-`bench/reports.py` ran 5,000 small requests a second through one worker, on a busy machine. Each edge ran beside another at the same time, and the two swapped cores. A request took 58 to 67 µs there, and two runs of the same edge differed by 0.7 µs.
+`bench/reports.py` ran 5,000 small requests a second through one worker, on a busy machine. Each edge ran beside another at the same time, and the two swapped cores. A request took 58 to 77 µs there, and two runs of the same edge differed by 0.7 µs.
 
 | | µs more for a request, in each run |
 | --- | --- |
 | The default, beside the build before this round's gateway, cache and histograms | 1.2, 0.0, 1.0, 1.8 |
+| `metrics_header`, with 40 values of uneven frequency | 0.6, 0.0, -0.2, 0.3, 0.6 |
+| Spans for 1% of requests | 0.5, 1.1, 0.0 |
+| Spans for every request | 19.6, 18.6, 19.9 |
+| The access log, as JSON | 14.5, 13.3, 12.9 |
 
-That first row has all of the round's changes in it. In a profile of 25,000 samples, the three functions that follow a response took 0.32% of the edge's CPU, which is 0.2 µs. Half of that is finding the stream once more, in `Quic::follow`. The series itself took 0.08%.
+The last three rows are of a build from before `send_request_id`, with the added headers removed by the route. The log and full tracing are costly, and neither has been profiled or compared with 0.5.0's log.
+
+The first row has all of the round's changes in it. In a profile of 25,000 samples, the three functions that follow a response took 0.32% of the edge's CPU, which is 0.2 µs. Half of that is finding the stream once more, in `Quic::follow`. The series itself took 0.08%.

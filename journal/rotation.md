@@ -26,6 +26,7 @@ We searched for every key that is drawn from it. Handles, stamps and stored resp
 | TLS tickets | Safe | Opened under both |
 | Address tokens | Early data would still be lost, since its session travels in the token | Opened under both |
 | The key of stateless resets, and the default `edge_id` | A killed edge's phones would wait out their silence limit | An ID that the old key claims is reset with the old key |
+| The certificate and token of edges that share a cache | Edges at different steps would refuse each other | Both are accepted |
 | The key of connection IDs | A QUIC-LB balancer could not tell old IDs from new | `load_balancer_config` sets the draft's configuration bits |
 
 Keeping the key of connection IDs in a file of its own was the other option for the last row. It would have left one secret that cannot be rotated.
