@@ -191,6 +191,9 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [ledger-early-failover](ledger-early-failover.md) | Must a shard wait 20 s for a lost primary's lease? |
 | [streams-only-from-a-primary](streams-only-from-a-primary.md) | From whom may a standby stream? |
 | [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
+| [failover-in-three-seconds](failover-in-three-seconds.md) | Where did a failover's time go, and what does a machine that stalls cost? |
+| [vacuum-at-size](vacuum-at-size.md) | How do 20 million rows expire without holding up payments? |
+| [replacing-a-region](replacing-a-region.md) | How are lost shards replaced with no restart of the edges? |
 | [ledger-limits-of-three-nodes](ledger-limits-of-three-nodes.md) | Which faults must stop a shard of three nodes? |
 | [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
 | [kept-witness](kept-witness.md) | How does an edge notice a ledger that has lost commits? |

@@ -1,5 +1,7 @@
 # Failing over before the lease runs out
 
+Its timings are superseded by [failover-in-three-seconds.md](failover-in-three-seconds.md).
+
 Shards hide a failover from keys that the client can draw again. An app's own key, a third-party client's and any payment that may have run still waited for it: 21 to 23 s, and up to 28 s when
 etcd lost its leader too, since a new one restarts every lease. That is close enough to a 30 s deadline to [fail hundreds of payments](losing-a-zone.md#the-441-failures). **A shard is now back in 4 to 8 s, or up to 12 if one of etcd's machines is lost too.**
 
