@@ -23,6 +23,7 @@ Each row is one run, and the figures are payments' p99. The machine's other work
 | 20 million | 2,000, as before | 35 | 41 | 174 | 10, 67 |
 | 20 million | **200** | 67 | 50 | 68 | 36, 21 |
 | 20 million | **200** | 24 | 39 | 38 | 35, 22 |
+| 30 million | 2,000, as before | 33 | 38 | 4,029 | 11, 98 |
 | 30 million | **200** | 34 | 47 | 39 | 54, 24 |
 
 Expiry needed no change. A backlog of 250,000 rows cost at most 1.7 times the calm figure, and a day's steady expiry is an eighth as fast. No key in these runs was undated, so none was moved to the kept addresses.
