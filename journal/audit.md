@@ -178,3 +178,7 @@ The three scenes then passed on 866fb2e7, with the same seed.
 
 An outside checker then judged a record of the same code once, on a machine that ran nothing else: 262,176 calls under 536 faults. Of 434 promises it judged 246, some only in part, and 47 more by general rules. It could have judged 41 others.
 It found no new bug, though 2 of its 37 scenes failed on one call each. In one its rule forbade a replay that the manual allows after `--accept-loss`, and was changed. In the other its 22 scenes starved the backends of CPU, and a write was truly refused. Alone, that scene passed.
+
+## With the gateway and the shared cache
+
+26 of the 63 scenes ran on the programs of b68cc702, in the dev profile and on a busy machine: 12 with seed 5 and 14 with seed 6. All passed at the first try. None of 35,201 payments ran twice, and each of 249,105 requests ended once. The other 37 scenes were not run on that commit.
