@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use http::{Request, Response};
@@ -13,9 +13,8 @@ use super::finish::Turn;
 use super::{Begun, Proxy, Waiting};
 
 /// What is left of an HTTP/3 request after its connection's visit.
-#[expect(clippy::large_enum_variant, reason = "a read is kept in place")]
 enum Rest {
-    Answer(Proxy, Waiting),
+    Answer(Waiting),
     Body(Body),
 }
 
@@ -29,11 +28,11 @@ impl Handler for Proxy {
     ) -> Option<impl Future<Output = ()> + use<>> {
         let mut rest = match self.begin(head, body, Turn::Only) {
             Begun::Answered(response) => Rest::Body(response.send(&mut responder)?),
-            Begun::Waiting(waiting) => Rest::Answer(self.clone(), waiting),
+            Begun::Waiting(waiting) => Rest::Answer(waiting),
         };
         Some(async move {
-            if let Rest::Answer(proxy, waiting) = &mut rest {
-                let response = responder.unless_cancelled(pin!(proxy.0.wait(waiting))).await;
+            if let Rest::Answer(waiting) = &mut rest {
+                let response = responder.unless_cancelled(Pin::new(waiting)).await;
                 let Some(body) = response.and_then(|response| response.send(&mut responder)) else { return };
                 // A stream may last for hours, and needs nothing of its request.
                 rest = Rest::Body(body);
@@ -59,10 +58,7 @@ impl tower_service::Service<Request<Body>> for Proxy {
         let (parts, body) = request.into_parts();
         match self.begin(RequestHead::of_tcp(parts), body, Turn::Only) {
             Begun::Answered(response) => Box::pin(std::future::ready(Ok(response.into_response()))),
-            Begun::Waiting(mut waiting) => {
-                let worker = self.0.clone();
-                Box::pin(async move { Ok(worker.wait(&mut waiting).await.into_response()) })
-            }
+            Begun::Waiting(waiting) => Box::pin(async move { Ok(waiting.await.into_response()) }),
         }
     }
 }

@@ -11,7 +11,7 @@
 //! Any phase may end a request with a [`Refusal`], which goes straight to the last.
 //!
 //! HTTP/3 and TCP differ only in [`doors`]. Whatever needs no waiting, such as a hit, is answered by [`Proxy::begin`]
-//! itself. A read that needs a backend is a [`Read`], which the worker keeps in place.
+//! itself. All else is one future, whose room is given back with the response's head.
 
 mod access;
 mod body;
@@ -76,29 +76,12 @@ struct Worker {
 }
 
 /// How far a request gets without waiting.
-#[expect(clippy::large_enum_variant, reason = "a read is kept in place")]
 enum Begun {
     Answered(Outgoing),
     Waiting(Waiting),
 }
 
-#[expect(clippy::large_enum_variant, reason = "a read is kept in place")]
-enum Waiting {
-    Read(Read),
-    /// It is boxed, so that a read does not carry the room for a payment.
-    Other(Pin<Box<dyn Future<Output = Outgoing>>>),
-}
-
-/// A read that needs a backend, or another read's fetch.
-struct Read {
-    /// Taken when it ends.
-    visit: Option<Visit>,
-    head: Head,
-    body: Body,
-    route: Arc<Route>,
-    /// Present if the route has a cache for it.
-    miss: Option<Miss>,
-}
+type Waiting = Pin<Box<dyn Future<Output = Outgoing>>>;
 
 impl Proxy {
     pub(crate) fn new(
@@ -183,12 +166,11 @@ impl Proxy {
 
     /// Begins a request now, and gives its response in time.
     fn answer(&self, head: RequestHead, body: Body, turn: Turn) -> impl Future<Output = Outgoing> + use<> {
-        let mut begun = self.begin(head, body, turn);
-        let proxy = self.clone();
+        let begun = self.begin(head, body, turn);
         async move {
             match begun {
                 Begun::Answered(response) => response,
-                Begun::Waiting(ref mut waiting) => proxy.0.wait(waiting).await,
+                Begun::Waiting(waiting) => waiting.await,
             }
         }
     }
@@ -208,12 +190,12 @@ impl Proxy {
 
 impl Begun {
     fn later(response: impl Future<Output = Outgoing> + 'static) -> Self {
-        Self::Waiting(Waiting::Other(Box::pin(response)))
+        Self::Waiting(Box::pin(response))
     }
 }
 
 impl Worker {
-    fn begin_read(&self, visit: Visit, head: Head, body: Body, route: Arc<Route>) -> Begun {
+    fn begin_read(self: &Rc<Self>, visit: Visit, head: Head, mut body: Body, route: Arc<Route>) -> Begun {
         let mut miss = None;
         if Cache::covers(&head, &route) {
             match self.cache.look_up(&head, &body, &route) {
@@ -221,14 +203,15 @@ impl Worker {
                 Lookup::Missed(missed) => miss = Some(missed),
             }
         }
-        Begun::Waiting(Waiting::Read(Read { visit: Some(visit), head, body, route, miss }))
+        let worker = self.clone();
+        Begun::later(async move {
+            let told = worker.read(&head, &mut body, &route, &mut miss).await;
+            worker.finish(visit, told)
+        })
     }
 
-    async fn wait(&self, waiting: &mut Waiting) -> Outgoing {
-        let Read { visit, head, body, route, miss } = match waiting {
-            Waiting::Other(response) => return response.await,
-            Waiting::Read(read) => read,
-        };
+    /// A read that needs a backend, or another read's fetch. It has a `miss` if the route has a cache for it.
+    async fn read(&self, head: &Head, body: &mut Body, route: &Arc<Route>, miss: &mut Option<Miss>) -> Told {
         let mut forward = async || {
             let upload = body::take(std::mem::take(body), head, route).await?;
             upstream::send(head, upload, route).await
@@ -237,9 +220,8 @@ impl Worker {
             Some(miss) => self.cache.fetch(miss, head, route, forward).await,
             None => forward().await,
         };
-        let visit = visit.take().expect("a read ends once");
         let told = told.map(|response| self.compressor.apply(head.offer, response));
-        self.finish(visit, told.map(|response| self.follow_stream(head, response)))
+        told.map(|response| self.follow_stream(head, response))
     }
 
     async fn pay(&self, keyed: Box<Keyed>, head: Head, body: Body, route: Arc<Route>) -> Answer {
