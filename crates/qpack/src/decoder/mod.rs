@@ -24,6 +24,8 @@ pub struct Decoder {
     compact: Option<Packable<compact::Table>>,
     /// The insert count of either. Every packet asks for it, and must not have to fetch the table.
     inserts: InsertCount,
+    /// What `compact` takes, which every visit asks for too.
+    compact_bytes: usize,
     encoder_stream: Reassembler,
     /// Streams that had to wait, until they are reported, decoded or cancelled.
     waiting: Vec<(StreamId, InsertCount)>,
@@ -69,6 +71,7 @@ impl Decoder {
             table: Table::default(),
             compact: None,
             inserts: InsertCount::ZERO,
+            compact_bytes: 0,
             encoder_stream: Reassembler::default(),
             waiting: Vec::new(),
             acknowledged: InsertCount::ZERO,
@@ -98,6 +101,7 @@ impl Decoder {
             None => standard::apply(input, table, limits),
         });
         self.inserts = compact.as_mut().map_or(table.insert_count(), |table| table.open().insert_count());
+        self.recount();
         applied.map_err(Error::EncoderStream)
     }
 
@@ -143,7 +147,11 @@ impl Decoder {
                 (standard::decode(rest, prefix, &self.table, room)?, prefix.required > InsertCount::ZERO)
             }
             Start::Compact(header) => {
-                let table = self.compact.as_mut().map(|table| &*table.open());
+                if let Some(packed @ Packable::Packed { .. }) = &mut self.compact {
+                    packed.open();
+                    self.recount();
+                }
+                let table = self.compact.as_ref().and_then(Packable::peek);
                 (compact::decode(rest, header, table, room)?, header.uses_table())
             }
         };
@@ -204,19 +212,15 @@ impl Decoder {
     /// Takes less memory until its next use, which is then slower.
     pub fn rest(&mut self) {
         self.compact.iter_mut().for_each(Packable::pack);
+        self.recount();
         self.waiting.shrink_to_fit();
         self.instructions.shrink_to_fit();
     }
 
     /// The heap that the decoder holds, rounded up. See [`Limits::memory_bound`].
     pub fn memory_bytes(&self) -> usize {
-        let compact = match &self.compact {
-            None => 0,
-            Some(Packable::Open(table)) => table.memory_bytes(),
-            Some(Packable::Packed { bytes, .. }) => bytes.len(),
-        };
         self.table.memory_bytes()
-            + compact
+            + self.compact_bytes
             + self.encoder_stream.memory_bytes()
             + self.waiting.capacity() * size_of::<(StreamId, InsertCount)>()
             + self.instructions.capacity()
@@ -236,6 +240,14 @@ impl Decoder {
         let mut input = Reader(block);
         let prefix = Prefix::read(&mut input, self.limits.max_entries(), self.inserts)?;
         Ok((Start::Standard(prefix), block.len() - input.0.len()))
+    }
+
+    fn recount(&mut self) {
+        self.compact_bytes = match &self.compact {
+            None => 0,
+            Some(Packable::Open(table)) => table.memory_bytes(),
+            Some(Packable::Packed { bytes, .. }) => bytes.len(),
+        };
     }
 
     fn forget(&mut self, stream: StreamId) {

@@ -364,11 +364,26 @@ impl Quic {
 
     fn on_frames_sent(&mut self, packet: &ShortDraft) {
         let frames = self.path.sent.newest_frames(&packet.draft);
+        let mut new_bulk_bytes = Some(0);
         for frame in frames.clone() {
             if let Content::Stream(range) = frame.content {
                 self.stats.sent_frames.stream += 1;
                 self.sent_log.iter_mut().for_each(|log| log.push(range));
             }
+            new_bulk_bytes = match (frame.role, frame.content) {
+                (Role::First(Care::Bulk), Content::Stream(range)) => {
+                    new_bulk_bytes.map(|sum| sum + u64::from(range.len))
+                }
+                _ => None,
+            };
+        }
+        let is_main = self.multipath.as_ref().is_none_or(|multipath| multipath.is_main(self.path.id));
+        // Most packets are such, and nothing about the link changes what becomes of them.
+        if let Some(bytes) = new_bulk_bytes {
+            if is_main && self.repair.is_enabled() {
+                self.repair.on_new_bulk(self.now, bytes);
+            }
+            return;
         }
         let mut link = self.path.conditions(self.now, &self.streams);
         link.alone = packet.is_alone;
@@ -392,7 +407,7 @@ impl Quic {
             }
         }
         // The rest of repair leaves on the main path, where parity over another's packets would rebuild wrong bytes.
-        if self.multipath.as_ref().is_some_and(|multipath| !multipath.is_main(self.path.id)) {
+        if !is_main {
             return;
         }
         self.repair.on_sent(frames, link);

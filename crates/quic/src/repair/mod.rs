@@ -175,8 +175,7 @@ impl Repair {
         for &SentFrame { content, role } in frames.filter(|frame| enabled || frame.content.is_credit()) {
             let care = match (role, content) {
                 (Role::First(Care::Bulk), Content::Stream(range)) => {
-                    self.uncovered += u64::from(range.len);
-                    self.on_bulk(link.now);
+                    self.on_new_bulk(link.now, range.len.into());
                     continue;
                 }
                 (Role::Retransmission(Care::Bulk), _) => {
@@ -309,6 +308,12 @@ impl Repair {
         let mut frames = protect(&sources, losses.among(sources.len()).min(sources.len() / 3), room);
         frames.reverse();
         frames
+    }
+
+    /// So many `bytes` of bulk data have left for the first time.
+    pub(crate) fn on_new_bulk(&mut self, now: Time, bytes: u64) {
+        self.uncovered += bytes;
+        self.on_bulk(now);
     }
 
     fn on_bulk(&mut self, now: Time) {
