@@ -129,12 +129,10 @@ impl Dialer {
             let dialer = self.clone();
             let watched = purpose.silence_limit.zip(io.tcp().map(AsRawFd::as_raw_fd));
             let give_up = move || dialer.clone().outlive(watched);
-            Ok(Connection::Http2(
-                Http2::open(io, scheme, self.host.clone(), purpose, self.minds_resets.clone(), give_up)
-                    .await
-                    .map_err(io::Error::other)?,
-                None,
-            ))
+            let open =
+                Http2::open(io, scheme, self.host.clone(), purpose, self.minds_resets.clone(), give_up);
+            // Boxed, or every dial would carry the room for this handshake.
+            Ok(Connection::Http2(Box::pin(open).await.map_err(io::Error::other)?, None))
         };
         self.in_time(open).await?
     }
@@ -184,6 +182,11 @@ impl Dialer {
                 Some(network) => network.connect(address).await.map(Io::Simulated),
             };
         }
+        // Boxed, or every dial would carry the room for this handshake.
+        Box::pin(self.open_tls(address)).await
+    }
+
+    async fn open_tls(&self, address: SocketAddr) -> io::Result<Io> {
         let Some(tls) = self.manner.lock().tls.clone() else {
             return Err(io::Error::other("the system has no roots for TLS: set the pool's `ca`"));
         };
