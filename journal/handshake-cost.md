@@ -51,3 +51,17 @@ The new X25519 by itself should save about 65 µs. A test build took 1,090, 969,
 ## Next
 
 Count instructions, or use a quiet machine. Then look at the copies: a busy worker could send its chain once, and the client repeats its Finished four times before any answer could have come.
+
+## With a longer beat
+
+`scale.py newcomers` now measures this. On the busy Xeon, [the beat](a-beat-by-distance.md) by itself took a newcomer from 693 µs to 584, in one run side by side. Nothing else was changed for it.
+
+| Of 584 µs | |
+| --- | --- |
+| Cryptography and rustls, of which X25519 is 54 | 165 |
+| The kernel, for 12 sends | 130 |
+| QUIC | 90 |
+| Copies and allocation | 60 |
+| HTTP/3, QPACK, the proxy, the driver and the rest | 139 |
+
+The floor of 190 µs is for three sends. A trace of one newcomer has 13 to 16: the chain three times in five or six, a probe of the MTU, the answer three times, and four or five short packets. Those copies are what gives a launch two round trips under loss, so the gap stays unless they go.

@@ -20,7 +20,7 @@ The changes ran in one build, and each row's gain is that of the cases which onl
 - Steps then doubled up to 1 MiB. A body's last step is never written, so a waiting upload kept up to that much in memory and off its share of the disk, and a test of that share failed when the steps fell so. They now stop at 256 KiB. The uploads of 8 MB below were timed before that, so their gain may be a little less.
 - The 40 times looked like a fault of reuse. It is the price of the rule on stray bodies, which had not been measured: 87 µs against 50 without TLS, and 318 against 45 with it. The rule stays, since no probe can tell a stray body from its own answer.
 
-**What is left.** Small requests from an HTTP/2 client to an HTTP/2 backend cost 2 to 30% more than in 0.5.0, probably because a response's head now becomes fields and then a map again. A write to an HTTP/1.1 backend is followed by a probe, so it costs two requests. A small read from an HTTP/2 client is 1.5 to 1.7 times nginx's. Its profile is flat, over h2, a task for each stream and two conversions of the head, and only a short way like HTTP/3's would change that. A long upload is spooled by both proxies, and the edge copies it more often.
+**What is left.** Small requests from an HTTP/2 client to an HTTP/2 backend cost 2 to 30% more than in 0.5.0, until [the changes below](#small-requests-over-tcp). A write to an HTTP/1.1 backend is followed by a probe, so it costs two requests. A small read from an HTTP/2 client is 1.5 to 1.7 times nginx's. Its profile is flat, over h2, a task for each stream and two conversions of the head, and only a short way like HTTP/3's would change that. A long upload is spooled by both proxies, and the edge copies it more often.
 
 Each cell has the median µs of CPU for a request, the worst of three runs in brackets, and the µs of wall time. The names give the client, the backend, the method and the size: 400 B, 25 kB, 300 kB or 8 MB. A PUT gets a bare 204, and a POST a short 200. Other work ran on the machine's other cores. The run was cut off before the last four cases.
 
@@ -68,3 +68,15 @@ Each cell has the median µs of CPU for a request, the worst of three runs in br
 | h2 h2 GET medium | 753 (753), 815 | 936 (936), 1,001 | 571 (594), 631 | 1.32 |
 | h2 h2 GET large | 16,471 (16,471), 18,117 | 20,000 (21,176), 21,502 | 11,765 (11,765), 13,483 | 1.40 |
 | h2 h2 PUT small | 61 (63), 67 | 60 (60), 65 | 109 (408), 114 | 0.56 |
+
+## Small requests over TCP
+
+Callgrind counted 134,000 instructions for a small PUT from HTTP/2 to HTTP/2. h2's two connections are 53,000 of them, and copying is 13,000. We had blamed the conversions of the response's head, which are 4,000.
+
+These went in together, and were not timed apart:
+
+- Each request woke its connection's idle timer twice, through a channel. That timer now looks only when the connection could first have been idle for long enough.
+- A connection polled three tokens and a timer at every turn. They are now polled only once they have been woken.
+- Each request made a channel with room for 32 interim responses, and spelt `alt-svc` anew.
+- The runtime copied a request's task about nine times, and now copies a pointer.
+- Three waits set a timer although what they waited for was there.
