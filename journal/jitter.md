@@ -67,6 +67,7 @@ Two misses were left: 1.27 of the floor on `jittery`, and `fast-driving`. [studi
 
 **`fast-driving` was not the estimator.** Keeping it to servers changed no figure at all, and turning it off did not help. Over six seeds of 120 phones, every variant's small p99 lay between 1.01 and 1.03 of the old rules',
 and so did that of 0.5.0 itself. That p99 is 2.2 s, and depends on which requests meet the link's stalls. So the 4.5% was mostly within what this measure can tell.
+With the changes below, on the held-out apps, it is 1.031 of 0.5.0's over six seeds, and 0.997 over 24, which include those six.
 
 | Each by itself, on `jittery` | Screen p99, over the last section's | |
 | --- | --- | --- |
