@@ -59,3 +59,30 @@ An earlier study had put the price of 4 ms at 12% of the p99, and that had close
 | Prefetching the code that a request runs, after each sleep | 2.5%, 1.9% and 1.1% on small requests, for 2,700, 6,500 and 9,900 lines, with a list that was taken from that very program |
 
 **Wrong guess.** From the test program we expected that prefetch to save a tenth. The branch predictors are probably as cold as the caches, and nothing can fetch those.
+
+## Each change by itself
+
+A default build with switches, on an idle 32-core EPYC: whole trips of `rides` with a cache, 300 phones, and three seeds that nothing was tuned on. No request failed.
+
+| | µs an answer | Small p50 | Small p99 | Tile p50 | Tile p99 |
+| --- | --- | --- | --- | --- | --- |
+| All changes | 342, 319, 328 | 150, 150, 149 | 443, 424, 422 | 898, 931, 934 | 2,947, 2,947, 2,922 |
+| With the old beat | 394, 364, 377 | 144, 144, 144 | 442, 444, 424 | 891, 922, 928 | 2,935, 2,941, 2,925 |
+| Reading the link's state for each packet of new bulk data, as before | 340, 315, 334 | 150, 150, 149 | 452, 449, 449 | 899, 932, 940 | 2,939, 2,955, 2,910 |
+| Prefetching a connection only to the second-level cache | 339, 307, 337 | 150, 150, 149 | 449, 446, 434 | 902, 931, 940 | 2,945, 2,966, 2,914 |
+
+The beat saves 12 to 13%, for 4% of small requests' p50, 1% of tiles' and nothing that shows at p99. The other two are within the noise. The first of them stays, since it spares about 270 instructions a packet, and the second was not kept.
+
+**The beat gains nothing at the target.** With 30,000 phones on 14 workers that were 75% busy, an answer took 226, 238 and 234 µs. A build from before these changes had taken 217 to 224 an hour earlier, so not side by side, and it also lacked the gateway's steps, the histograms and the new overload control. Whether the rise is real, and whose, is not known. Such a worker already had a beat of 3.5 ms, and about 15 answers to share each wake-up. So the gain is that of an edge with time to spare, and adds no capacity.
+
+**Not measured again:** any ratio to nginx, the packaged build, and the held-out apps. The run that was to give them failed on a wrong `llvm-profdata`.
+
+## What stands in the way
+
+At the target an answer takes 2.7 times its limit of 85 µs.
+
+- **Sends are 28% of it,** with the delivery over loopback. Fewer of them [cost waits](fewer-sends.md).
+- **The rest has no handle.** Copying bodies from cold memory is 7%, and nothing else above the kernel is over 3.2%. With 300 phones, only one instruction of our own code had over 1% of the samples.
+- **A small request is 6 sends and about 200,000 instructions,** over 416 kB of code. [A census](repair.md#fewer-packets-for-a-small-request) found that 1.8 of its packets are bare acknowledgements. Copies that ask for none would spare most of those, and need both ends.
+
+Not tried: splitting the cold parts off the packaged build's functions (`-enable-split-machine-functions`, with `-z keep-text-section-prefix`), and AVX2 for parity, which is 2.4% at the target.

@@ -77,3 +77,5 @@ The size of a slice is fixed when mimalloc is compiled, and cannot be less than 
 The test of one connection's memory came within 2% of its limit of 2 MiB. A count of live blocks at its peak showed 141 reads that waited for their backend. The largest part was no response at all: 79 of them were dialling, and each dial carried 7 kB of room for a TLS handshake that it would not make. That room, and that for HTTP/2's, is now taken only when it is needed.
 
 A read also kept its 2.4 kB for as long as its body flowed, which for a subscription is hours. It is now one block, which is freed with the response's head.
+
+The peak fell to 1.98 MB with the second change, and to 1.52 MB with both, in one run each.

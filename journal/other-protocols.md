@@ -20,7 +20,7 @@ The changes ran in one build, and each row's gain is that of the cases which onl
 - Steps then doubled up to 1 MiB. A body's last step is never written, so a waiting upload kept up to that much in memory and off its share of the disk, and a test of that share failed when the steps fell so. They now stop at 256 KiB. The uploads of 8 MB below were timed before that, so their gain may be a little less.
 - The 40 times looked like a fault of reuse. It is the price of the rule on stray bodies, which had not been measured: 87 µs against 50 without TLS, and 318 against 45 with it. The rule stays, since no probe can tell a stray body from its own answer.
 
-**What is left.** Small requests from an HTTP/2 client to an HTTP/2 backend cost 2 to 30% more than in 0.5.0, until [the changes below](#small-requests-over-tcp). A write to an HTTP/1.1 backend is followed by a probe, so it costs two requests. A small read from an HTTP/2 client is 1.5 to 1.7 times nginx's. Its profile is flat, over h2, a task for each stream and two conversions of the head, and only a short way like HTTP/3's would change that. A long upload is spooled by both proxies, and the edge copies it more often.
+**What is left.** Small requests from an HTTP/2 client to an HTTP/2 backend cost 2 to 30% more than in 0.5.0, before [the changes below](#small-requests-over-tcp). A write to an HTTP/1.1 backend is followed by a probe, so it costs two requests. A small read from an HTTP/2 client is 1.5 to 1.7 times nginx's. Its profile is flat, over h2, a task for each stream and two conversions of the head, and only a short way like HTTP/3's would change that. A long upload is spooled by both proxies, and the edge copies it more often.
 
 Each cell has the median µs of CPU for a request, the worst of three runs in brackets, and the µs of wall time. The names give the client, the backend, the method and the size: 400 B, 25 kB, 300 kB or 8 MB. A PUT gets a bare 204, and a POST a short 200. Other work ran on the machine's other cores. The run was cut off before the last four cases.
 
@@ -80,3 +80,16 @@ These went in together, and were not timed apart:
 - Each request made a channel with room for 32 interim responses, and spelt `alt-svc` anew.
 - The runtime copied a request's task about nine times, and now copies a pointer.
 - Three waits set a timer although what they waited for was there.
+
+On a busy Xeon, as medians of five runs, in µs of CPU a request. Runs of one program differed by up to a quarter, so this shows only that the gain is small, and that no large loss against 0.5.0 is left between two HTTP/2 ends.
+
+| Case | After | Before | 0.5.0 | nginx |
+| --- | --- | --- | --- | --- |
+| h1 http GET small | 33 | 33 | 35 | 23 |
+| h1 http POST small | 41 | 42 | 35 | 17 |
+| h2 http GET small | 28 | 30 | 32 | 16 |
+| h2 http POST small | 48 | 51 | 49 | 19 |
+| h2 h2c GET small | 32 | 30 | 30 | 39 |
+| h2 h2c PUT small | 46 | 48 | 47 | 23 |
+
+The gap to nginx stays at 1.4 to 2.5 times. Each head is decoded twice, since h2 must not see the original, and two fifths of the instructions are below h2's connections. Closing it would take an HTTP/2 of our own.
