@@ -9,7 +9,8 @@
     frozen   the same with SIGSTOP
     spared   the same with no fault
 
-In the last three that edge owns its share of the tiles and has no phones, so their waits show only the loss of an owner.
+In the last three, phones start at the other nine. The waits after the fault leave out those that have moved to
+that edge, and so show only the loss of an owner.
 Run it in a network namespace of its own, since it uses fixed loopback addresses.
 """
 
@@ -111,7 +112,7 @@ def main() -> None:
         runs = [pool.submit(run, args, design, number) for number, design in enumerate(args.designs, 1)]
         loads = "tiles", "distinct", "fetches", "over distinct", "hits in the last third"
         costs = "edges' µs an answer", "kB a tile between edges"
-        row("design", *loads, *costs, "failed", "tile p50/p99", "the same after the fault")
+        row("design", *loads, *costs, "failed tiles/all", "tile p50/p99", "the same after the fault")
         for each in runs:
             row(*each.result())
 
@@ -136,8 +137,9 @@ def run(args: argparse.Namespace, design: str, number: int) -> list[object]:
         time.sleep(WARM_UP_S + args.seconds * 2 / 3)
         asked_earlier, fetched_earlier = asked(edges), origin.fetches.total()
         fault_ms = time.time() * 1000
-        if design in FAULTS:
-            os.kill(others.pop().pid, FAULTS[design])
+        struck = others.pop() if design in FAULTS else None
+        if struck:
+            os.kill(struck.pid, FAULTS[design])
         report = json.loads(phones.communicate()[0])
         if report["wrong"]:
             raise RuntimeError(f"{design}: {report['wrong']} answers were wrong")
@@ -146,11 +148,13 @@ def run(args: argparse.Namespace, design: str, number: int) -> list[object]:
         hits = 1 - (fetches - fetched_earlier) / (tiles - asked_earlier)
         micros = sum(edge.sample().cpu_s for edge in edges + others) * 1e6 / sum(report["answers"])
         rows = [line.split(",") for line in waits.read_text().splitlines()]
-        times = [(float(it[0]), float(it[1])) for it in rows if it[2] == "tile"]
+        rows = [it for it in rows if it[2] == "tile" and not (struck and struck.address in it[4:])]
+        times = [(float(it[0]), float(it[1])) for it in rows]
         after = [ms for due, ms in times if 0 <= due - fault_ms < FAULT_WINDOW_S * 1000]
         loads = tiles, distinct, fetches, f"{fetches / distinct:.3f}", f"{hits:.1%}"
         costs = f"{micros:.0f}", f"{bytes_between_edges(subnet) / 1e3 / tiles:.1f}"
-        return [design, *loads, *costs, lost(report), spread([ms for _, ms in times]), spread(after)]
+        failed = f"{report['tile_ms']['unanswered']}/{lost(report)}"
+        return [design, *loads, *costs, failed, spread([ms for _, ms in times]), spread(after)]
 
 
 def start_edges(
