@@ -12,6 +12,8 @@ pub(crate) const SERVED_BY: &str = "served-by";
 #[derive(Debug)]
 pub(crate) struct Caching {
     pub(crate) has_purge_list: bool,
+    /// Otherwise the list stays empty. An edge that starts takes each of its lines for new, which hides a forgotten purge.
+    pub(crate) lists_purges: bool,
     pub(crate) is_shared: bool,
     pub(crate) compresses: bool,
     pub(crate) terms: Terms,
@@ -32,6 +34,7 @@ impl Caching {
         let has_purge_list = !one_in(3);
         Self {
             has_purge_list,
+            lists_purges: has_purge_list && !one_in(3),
             is_shared: has_purge_list && !one_in(3),
             compresses: one_in(3),
             terms: pick(&[Terms::Nothing, Terms::DefaultTtl, Terms::Public]),

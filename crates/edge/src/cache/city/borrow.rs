@@ -10,7 +10,8 @@ use larkwire_runtime::Body;
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::message::{self, Ask, Loan, UNSENT, after_waits};
+use super::ask::{Ask, MOST_BYTES};
+use super::loan::{Loan, UNSENT, after_waits};
 use super::roll::Then;
 use super::{BEAT, Origin, TOKEN, View};
 use crate::backend::{Call, Delivery, Destination, Pool, Upload, Usage};
@@ -130,7 +131,7 @@ impl Cache {
 
     /// `None` if there is no room for it.
     async fn read(&self, mut body: Body) -> Result<Option<Kept>, Silence> {
-        let most_bytes = 2 * self.store.most_body_bytes() + message::MOST_BYTES;
+        let most_bytes = 2 * self.store.most_body_bytes() + MOST_BYTES;
         let Ok(mut kept) = self.store.room().keep(0) else { return Ok(None) };
         while let Some(frame) =
             unless_stalled(MISSED_BEATS * BEAT, || false, body.frame()).await.ok_or(Silence)?

@@ -16,7 +16,8 @@ use larkwire_server::RequestHead;
 use prost::Message;
 use tokio::time::{Instant, timeout};
 
-use super::message::{self, Ask, Loan, UNSENT, WAIT};
+use super::ask::{Ask, MOST_BYTES};
+use super::loan::{Loan, UNSENT, WAIT};
 use super::{BEAT, Origin, TOKEN};
 use crate::cache::entry::Entry;
 use crate::cache::fetch::Fetch;
@@ -52,8 +53,7 @@ impl Cache {
         if !is_admitted || request.uri.path() != "/1" {
             return Err(Refusal::NO_ROUTE);
         }
-        let bytes =
-            timeout(WAIT_LIMIT, body.bytes(message::MOST_BYTES)).await.map_err(|_| Refusal::SLOW_BODY)?;
+        let bytes = timeout(WAIT_LIMIT, body.bytes(MOST_BYTES)).await.map_err(|_| Refusal::SLOW_BODY)?;
         let ask = bytes.ok().and_then(|bytes| Ask::decode(bytes).ok()).ok_or(Refusal::BAD_BODY)?;
         let arrived = Instant::now();
         let Some((head, route, wish)) = self.understand(&ask, routes(&ask.route), arrived) else {

@@ -4,10 +4,11 @@
 //! [`borrow`] and [`lend`] are the two ends. A loan is a whole stored response or nothing, so whatever goes wrong with it,
 //! the origin can still be asked. An owner never asks further. `journal/city-cache.md` has the designs that lost.
 
+mod ask;
 mod borrow;
 mod copies;
 mod lend;
-mod message;
+mod loan;
 mod roll;
 
 use std::sync::atomic::AtomicU64;

@@ -62,7 +62,18 @@ pub(super) async fn load(app: App) {
     let world = world();
     if world.settings.caching.is_shared && !world.settings.is_gentle && one_in(4) {
         let screen = Vec::from_iter((0..30).map(|_| draw::below(TILES)));
-        return load_at(&app, draw::below(world.edges.len()), screen).await;
+        let edge = draw::below(world.edges.len());
+        let cut = draw::up_to(10_000);
+        if one_in(3) && kernel::elapsed() + cut < CALM_AT {
+            note!(
+                story::WORLD,
+                "edge-{edge} reaches the backends only through its neighbours, for {cut:.3?}"
+            );
+            for backend in 0..world.backends.len() {
+                world.cuts.add_both_ways(Node::Edge(edge), Some(Node::Backend(backend)), cut);
+            }
+        }
+        return load_at(&app, edge, screen).await;
     }
     join_all((0..draw::size(30)).map(|_| load_one(app.clone(), any_tile()))).await;
 }
@@ -185,7 +196,7 @@ pub(super) async fn redraw(app: App) {
     let (subject, _) = names(tile);
     let _open = world.open(&subject);
     let Some(edge) = load_one(app.clone(), tile).await else { return };
-    if !world.settings.caching.has_purge_list || one_in(3) {
+    if !world.settings.caching.lists_purges || one_in(3) {
         return redraw_for_one_edge(app, tile, edge).await;
     }
     let pause = purges::TAKES + draw::up_to(700);

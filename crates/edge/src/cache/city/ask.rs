@@ -1,23 +1,14 @@
-//! What neighbours say to each other, in the bodies of one HTTP/2 request. `succession::message` has the rule for changes.
-//!
-//! The request's body is an [`Ask`], or is empty in a probe. The response's head accepts it, and its body is:
-//!
-//!  1. any number of [`WAIT`], while the owner's own fetch lasts;
-//!  2. [`LOAN`], a [`Loan`] with its length, the body, and its packed form. If it has nothing to lend, it says
-//!     [`UNSENT`] if the origin has surely not been sent this request, and otherwise no more.
+//! The body of a neighbour's request, which is empty in a probe. `succession::message` has the rule for changing it.
 
 use bytes::Bytes;
 use http::{HeaderName, HeaderValue, Uri};
 use larkwire_h3::{Priority, Profile};
 use prost::Message;
 
-use crate::cache::record::{Field, Record};
+use crate::cache::record::Field;
 use crate::head::Head;
 
-pub(super) const WAIT: &[u8] = &[0];
-const LOAN: u8 = 1;
-pub(super) const UNSENT: &[u8] = &[2];
-/// Of either message. A head has 64 KiB at most.
+/// Of an ask, or of a loan without its bodies. A head has 64 KiB at most.
 pub(super) const MOST_BYTES: usize = 512 << 10;
 
 /// A GET that has passed its first edge's guards and steps.
@@ -47,18 +38,6 @@ pub(super) struct Ask {
     /// The name of the coding that its client is to get, if any.
     #[prost(string, tag = "10")]
     pub(super) coding: String,
-}
-
-#[derive(Message)]
-pub(super) struct Loan {
-    #[prost(message, required, tag = "1")]
-    pub(super) record: Record,
-    /// From the ask's arrival to this.
-    #[prost(uint64, tag = "2")]
-    pub(super) took_us: u64,
-    /// The length of the body under the ask's coding, or 0 if that does not follow.
-    #[prost(uint32, tag = "3")]
-    pub(super) packed_bytes: u32,
 }
 
 impl Ask {
@@ -101,39 +80,5 @@ impl Ask {
         );
         head.profile = Profile::new(b"GET", false, priority);
         Some(head)
-    }
-}
-
-impl Loan {
-    /// What stands before its bodies.
-    pub(super) fn write(&self) -> Bytes {
-        [vec![LOAN], self.encode_length_delimited_to_vec()].concat().into()
-    }
-
-    /// Reads all of a response's body. Gives the stored body and its packed form too.
-    pub(super) fn read(bytes: &[u8]) -> Option<(Self, &[u8], &[u8])> {
-        let mut rest = after_waits(bytes).strip_prefix(&[LOAN])?;
-        let loan = Self::decode_length_delimited(&mut rest).ok()?;
-        let (body, packed) = rest.split_at_checked(loan.record.body_bytes as usize)?;
-        (packed.len() == loan.packed_bytes as usize).then_some((loan, body, packed))
-    }
-}
-
-pub(super) fn after_waits(bytes: &[u8]) -> &[u8] {
-    &bytes[bytes.iter().take_while(|byte| WAIT.contains(byte)).count()..]
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_loan_that_is_cut_or_followed_by_more_is_none() {
-        let loan =
-            Loan { record: Record { body_bytes: 4, ..Record::default() }, took_us: 7, packed_bytes: 2 };
-        let bytes = [WAIT, WAIT, &loan.write(), b"tile", b"ti"].concat();
-        assert!(matches!(Loan::read(&bytes), Some((Loan { took_us: 7, .. }, b"tile", b"ti"))));
-        assert!((0..bytes.len()).all(|length| Loan::read(&bytes[..length]).is_none()));
-        assert!(Loan::read(&[&bytes, WAIT].concat()).is_none());
     }
 }
