@@ -13,6 +13,7 @@ mod listed_name;
 mod message;
 #[path = "../../crates/server/src/handover/parcel.rs"]
 mod parcel;
+#[allow(dead_code, reason = "no record is passed on")]
 #[path = "../../crates/edge/src/cache/record.rs"]
 mod record;
 
