@@ -42,6 +42,15 @@ impl Packings {
         *self.0[coding as usize].lock() = Form::of(&Bytes::copy_from_slice(packed), plain_length, room);
     }
 
+    /// Takes the forms that `other` keeps.
+    pub(super) fn copy(&self, other: &Self, plain_length: usize, room: &Arc<Room>) {
+        for coding in Coding::ALL {
+            if let Form::Kept(packed) = &*other.0[coding as usize].lock() {
+                self.adopt(coding, packed, plain_length, room);
+            }
+        }
+    }
+
     /// `plain` under `coding`, or `None` if it has to go as it is. `have_grown` is called once a new form is kept.
     pub(super) fn get<F: FnOnce() + Send + 'static>(
         self: &Arc<Self>,

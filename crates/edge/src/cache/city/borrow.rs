@@ -120,11 +120,11 @@ impl Cache {
         let delay_us = (asked_at.elapsed().as_micros() as u64).saturating_sub(took_us);
         record.allow_for_delay(delay_us);
         record.stored_for_us = record.stored_for_us.saturating_add(delay_us);
-        let entry = self.store.entry_of(&record, body)?;
+        let entry = Entry::from_record(&record, body, &self.city.room)?;
         if let Some(coding) = coding
             && !packed.is_empty()
         {
-            entry.packings().adopt(coding, packed, body.len(), self.store.room());
+            entry.packings().adopt(coding, packed, body.len(), &self.city.room);
         }
         Some(Arc::new(entry))
     }
@@ -132,7 +132,7 @@ impl Cache {
     /// `None` if there is no room for it.
     async fn read(&self, mut body: Body) -> Result<Option<Kept>, Silence> {
         let most_bytes = 2 * self.store.most_body_bytes() + MOST_BYTES;
-        let Ok(mut kept) = self.store.room().keep(0) else { return Ok(None) };
+        let Ok(mut kept) = self.city.room.keep(0) else { return Ok(None) };
         while let Some(frame) =
             unless_stalled(MISSED_BEATS * BEAT, || false, body.frame()).await.ok_or(Silence)?
         {
@@ -149,6 +149,11 @@ impl Cache {
         if !is_hot && ticket.demand().is_gone() && !matches!(ticket.found, Found::Response(_)) {
             return;
         }
+        let Some(copy) = self.store.entry_of(&entry.record(), entry.body()) else { return };
+        if head.offer.is_some() {
+            copy.packings().copy(entry.packings(), entry.body().len(), self.store.room());
+        }
+        let entry = &Arc::new(copy);
         ticket.put(head, route, entry.clone());
         let (key, _) = self.store.find(head, route);
         let bytes = entry.bytes() + key.bytes();

@@ -28,6 +28,7 @@ use self::copies::Copies;
 use self::roll::Roll;
 use super::entry::Entry;
 use super::key::Key;
+use super::room::Room;
 use crate::backend::{Backends, Pool, Usage};
 use crate::config::{Config, Fleet};
 use crate::metrics::{BackendMeters, Snapshot};
@@ -36,6 +37,8 @@ use crate::metrics::{BackendMeters, Snapshot};
 const TOKEN: &str = "larkwire-neighbour";
 /// How often an owner says that it is still waiting for the origin.
 const BEAT: Duration = Duration::from_millis(100);
+/// About what the phones of one worker are reading at any time.
+const LEAST_ROOM_BYTES: usize = 64 << 20;
 
 /// What has become of a request for which an owner has lent nothing.
 #[derive(Clone, Copy, PartialEq)]
@@ -51,6 +54,8 @@ pub(super) struct City {
     /// Apart from the routes' own, since a neighbour that is down is no fault of this edge's.
     backends: Backends,
     copies: Mutex<Copies<(Key, Weak<Entry>)>>,
+    /// For loans that are arriving, or that a client still reads. In the store's own they would keep it from storing.
+    room: Arc<Room>,
     lent: AtomicU64,
     runtime: Handle,
     follower: Mutex<Option<AbortOnDropHandle<()>>>,
@@ -69,6 +74,7 @@ impl City {
             views: (0..workers).map(|_| ArcSwapOption::empty()).collect(),
             backends: Backends::default(),
             copies: Copies::new(cache_budget).into(),
+            room: Room::new((cache_budget / 8).max(LEAST_ROOM_BYTES)),
             lent: 0.into(),
             runtime: Handle::current(),
             follower: None.into(),
