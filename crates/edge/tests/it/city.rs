@@ -179,7 +179,6 @@ async fn an_edge_that_takes_over_knows_what_the_old_one_had_purged_and_borrows_t
     let mut city = City::start(&[1, 1], "cache = true").await;
     let purged = city.borrowed("/purged").await;
     city.edges[0].admin_with("POST", "/purge?prefix=/purged").await;
-    let mut old_edges = Vec::new();
     let draw = async {
         loop {
             let kept = city.borrowed("/kept").await;
@@ -189,8 +188,9 @@ async fn an_edge_that_takes_over_knows_what_the_old_one_had_purged_and_borrows_t
             let text = format!("{PREAMBLE}{settings}").replace("127.0.0.1:0", &address.to_string());
             let new =
                 Edge::take_over(Config::parse(&text, site.folder.path()).unwrap(), || ()).await.unwrap();
+            // An old edge that stayed would hold up the next round's take-over.
+            std::mem::replace(&mut site.edge, new).drain().await;
             site.phone = connect(address, site.folder.path()).await.unwrap();
-            old_edges.push(std::mem::replace(&mut site.edge, new));
             let answer = site.ask(get(&kept)).await;
             if cache_status(&answer) == LOAN && edition(&answer) == 1 {
                 return;
