@@ -76,6 +76,8 @@ class Origin:
         Thread(target=asyncio.run, args=[self.serve()], daemon=True).start()
 
     async def serve(self) -> None:
+        # Its tasks are left pending when the run ends.
+        asyncio.get_running_loop().set_exception_handler(lambda *_: None)
         await (await asyncio.start_server(self.relay, self.host, ORIGIN_PORT, backlog=4096)).serve_forever()
 
     async def relay(self, edge: asyncio.StreamReader, to_edge: asyncio.StreamWriter) -> None:

@@ -104,12 +104,12 @@ pub(crate) fn fail(subject: &str, what: impl Display) -> ! {
         }
     }
     println!("{} FAILED {subject}: {what}", heading());
-    std::process::exit(1)
+    kernel::exit(1)
 }
 
 pub(crate) fn pass() -> ! {
     let story = STORY.lock();
     story.counts.iter().for_each(|(what, count)| println!("{COUNT}{count} {what}"));
     println!("{} passed, with the digest {:016x}", heading(), story.digest.finish());
-    std::process::exit(0)
+    kernel::exit(0)
 }

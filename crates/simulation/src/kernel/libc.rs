@@ -21,6 +21,13 @@ use rand::{Rng, SeedableRng};
 const MONOTONIC_START: Duration = Duration::from_secs(1_000_000);
 pub(crate) const WALL_START: Duration = Duration::from_secs(1_800_000_000);
 
+/// Ends the run. An ordinary exit would drop the thread's locals, and with them tasks that use those that have gone.
+pub(crate) fn exit(code: c_int) -> ! {
+    _ = std::io::Write::flush(&mut std::io::stdout());
+    // SAFETY: it takes no pointer, and does not return.
+    unsafe { libc::_exit(code) }
+}
+
 pub(super) static IS_ON: AtomicBool = AtomicBool::new(false);
 static RANDOM: Mutex<Option<Xoshiro256PlusPlus>> = Mutex::new(None);
 /// Nanoseconds since the start.

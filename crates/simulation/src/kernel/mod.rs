@@ -23,7 +23,7 @@ use tokio::runtime::{Builder, LocalOptions, LocalRuntime, RuntimeMetrics};
 use tokio::sync::Notify;
 
 use self::blocking::Gate;
-pub(crate) use self::libc::{WALL_START, fix_addresses_of_children};
+pub(crate) use self::libc::{WALL_START, exit, fix_addresses_of_children};
 use crate::draw;
 
 /// What a turn costs, so that a runtime sees that it has been at work.
