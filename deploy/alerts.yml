@@ -276,6 +276,16 @@ groups:
             A pool is empty, or its names or file cannot be read. The log has the cause. The backends last found stay in
             use.
 
+      - alert: LarkwireKeysUnknown
+        expr: larkwire_jwks_failing > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the keys that verify tokens"
+          description: >-
+            A route's `jwks` cannot be read, or has no usable key. The log has the cause. The last good keys stay in use, so
+            the issuer's next key will fail, and an edge that restarts will take no token.
+
       - alert: LarkwireBackendDown
         expr: larkwire_backend_up == 0
         for: 5m

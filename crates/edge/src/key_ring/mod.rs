@@ -104,13 +104,18 @@ impl KeyRings {
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {
         let keys = snapshot.gauges("larkwire_jwks_keys", "The keys in use from a file or URL", &["jwks"]);
-        let failing = snapshot.gauges("larkwire_jwks_failing", "Whether its last read has failed", &["jwks"]);
+        let mut failing = 0;
         for (_, ring) in self.all() {
             let labels = [ring.source.to_string()];
             keys.with_label_values(&labels)
                 .add(ring.keys().as_ref().map_or(0, |it| it.set.keys.len() as i64));
-            failing.with_label_values(&labels).add(ring.is_failing.load(Relaxed).into());
+            failing += u32::from(ring.is_failing.load(Relaxed));
         }
+        snapshot.gauge(
+            "larkwire_jwks_failing",
+            "Files and URLs of keys whose last read has failed",
+            failing.into(),
+        );
     }
 
     fn all(&self) -> Vec<(String, Arc<KeyRing>)> {

@@ -1,18 +1,24 @@
 //! Keys from a URL or a followed file, and the verified claim.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 
+use http::Response;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
 use larkwire::payment::Verdict::Unavailable;
 use larkwire_edge::Edge;
 use parking_lot::Mutex;
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::{Value, json};
+use tokio::net::TcpListener;
 
 use crate::steps::sent;
 use crate::support::{
-    Answer, Mock, Site, config, connect, eventually, folder, get, one_route, payment, with,
+    Answer, Mock, Site, acceptor, config, connect, eventually, folder, get, one_route, payment, with,
 };
 use crate::users::{per_user, public_key, signed};
 
@@ -115,7 +121,7 @@ async fn unknown_keys_cause_few_reads_and_a_bad_set_replaces_no_good_one() {
     for _ in 0..200 {
         assert_eq!(stranger.visit(&site).await.status, 401);
     }
-    site.metric(&format!("larkwire_jwks_failing{{jwks=\"{}\"}} 1", issuer.url)).await;
+    site.metric("larkwire_jwks_failing 1").await;
     assert!(issuer.reads.load(SeqCst) as u64 <= 2 + began.elapsed().as_secs() / 2);
     site.edge.reload(&config(site.folder.path(), &settings)).unwrap();
     assert_eq!(known.visit(&site).await.status, 200);
@@ -151,6 +157,34 @@ async fn an_edge_that_takes_over_while_the_issuer_is_down_has_the_old_ones_keys(
 }
 
 #[tokio::test]
+async fn an_https_url_is_believed_only_under_its_roots() {
+    let signer = Signer::new("one");
+    let issuer = folder();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("https://localhost:{}/keys", listener.local_addr().unwrap().port());
+    let (acceptor, set) = (acceptor(issuer.path(), b"http/1.1"), set_of(&[&signer]));
+    tokio::spawn(async move {
+        while let Ok((tcp, _)) = listener.accept().await {
+            let Ok(tls) = acceptor.accept(tcp).await else { continue };
+            let set = set.clone();
+            let serve =
+                service_fn(move |_| std::future::ready(Ok::<_, Infallible>(Response::new(set.clone()))));
+            tokio::spawn(http1::Builder::new().serve_connection(TokioIo::new(tls), serve));
+        }
+    });
+    let mut backend = Mock::start();
+    backend.always("");
+    let trusting =
+        |ca: &str| one_route(&[&backend.url], &format!("user = {{ jwks = '{url}', ca = '{ca}' }}"));
+    let site = Site::start(&trusting("cert.pem")).await;
+    site.metric("larkwire_jwks_failing 1").await;
+    assert_eq!(signer.visit(&site).await.status, 503);
+    let roots = issuer.path().join("cert.pem");
+    site.edge.reload(&config(site.folder.path(), &trusting(roots.to_str().unwrap()))).unwrap();
+    comes_to(200, &signer, &site).await;
+}
+
+#[tokio::test]
 async fn a_file_is_followed_with_no_reload() {
     let [old, new] = ["old", "new"].map(Signer::new);
     let (folder, mut backend) = (folder(), Mock::start());
@@ -159,7 +193,7 @@ async fn a_file_is_followed_with_no_reload() {
     std::fs::write(&file, set_of(&[&old])).unwrap();
     let site = Site::start_in(folder, &one_route(&[&backend.url], "user = { jwks = 'keys.json' }")).await;
     std::fs::write(&file, &set_of(&[&new])[..20]).unwrap();
-    site.metric(&format!("larkwire_jwks_failing{{jwks=\"{}\"}} 1", file.display())).await;
+    site.metric("larkwire_jwks_failing 1").await;
     assert_eq!(old.visit(&site).await.status, 200);
     std::fs::write(&file, set_of(&[&new])).unwrap();
     comes_to(401, &old, &site).await;
