@@ -43,3 +43,45 @@ The three configurations were chosen for being well known, and before any step w
 That is 61 of 69, or 88%, which is just short of nine tenths. The ports are why these were added: variables, `default` and `set_on_success`, `exact_path`, `api_keys` with `owner_header`, `passwords`, `files` and presets. Without presets the gateway's file repeated the same four settings on 16 routes.
 
 Three of the misses are refusals that the edge makes more narrowly, and a switch for each would only add ways to break clients. Clients' certificates and routes without TLS are the real gaps.
+
+## What the fuzzer found
+
+The seeded property test passed 100,000 cases. The same check under libFuzzer failed three times in minutes, and then ran for 500 s with no failure. Each find needs a backend, or a chain of them, that decodes twice.
+
+| | Path | Cause |
+| --- | --- | --- |
+| F2620, also in 0.5.0 | `/a%20%252f` | The quick way for plain paths assumed that no path has a space, but a decoded reading can. |
+| F2621 | `/a/b%252f%20/c` | A rewritten path with no owner by its first reading was not compared with its others. |
+| F2622, also in 0.5.0 | `/;x%2fy/a%252f` | Parameters were dropped before one decoding or after all, and never before two or between them. |
+
+A chain that decodes twice, then drops parameters and then decodes again is still not among the readings.
+
+## What the steps cost
+
+`bench/scale/steps.py` ran all five proxies at once, with 250 phones each on the reference workload, on a busy machine. "Before" is the build from before this round's work, so its gap to "edge" also has the new histograms and everything else of the round. Figures are µs for an answer.
+
+| Run | Before | Edge | Edge with steps | nginx | nginx with steps |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 81.2 | 84.8 | 95.9 | 92.7 | 93.5 |
+| 2 | 84.4 | 86.8 | 98.3 | 93.1 | 94.7 |
+| 3 | 84.8 | 88.4 | 99.5 | 96.3 | 98.7 |
+
+The steps cost the edge 11 µs and nginx under 3, which is a miss. The guess had been 2 µs. Every request there takes the costly way, since its rewrite has a guarded owner. In a profile of 9,175 samples against 8,111 with no steps, no function stood out:
+
+| Added samples, about | Where |
+| --- | --- |
+| 170 | Compressing five more response headers, for which nginx uses no dynamic table |
+| 100 | Editing the request's fields, and keeping those that were removed |
+| 80 | Copying the route's settings to add its owner's guards |
+| 70 | Reading the rewritten path for its owners |
+| 110 | The allocator and reference counts |
+
+Three savings followed: a worker keeps its combined routes, removed fields are dropped, and a rewritten URI is made only for HTTP/2. They were timed only together:
+
+| Run | Before | Edge | Edge with steps | nginx | nginx with steps |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 81.2 | 83.6 | 91.5 | 90.7 | 91.9 |
+| 2 | 91.1 | 94.3 | 102.6 | 97.1 | 100.6 |
+| 3 | 88.0 | 90.7 | 100.3 | 95.9 | 97.5 |
+
+The steps now cost 8 to 10 µs, and the edge with them is level with nginx or up to 3% over. With no steps, all of routing and admission took about 1% of the samples. How much of the 3 µs over "before" is the new table's was not measured. The next step is to encode a route's constant response headers once, as a stored head's are.
