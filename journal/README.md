@@ -111,6 +111,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [overload](overload.md) | What does an edge do past its capacity? |
 | [handshake-storms](handshake-storms.md) | What does a worker do when thousands of phones connect at once? |
 | [losing-an-edge-at-peak](losing-an-edge-at-peak.md) | Why do the other edges not tip over, and where do they still? |
+| [spare-time-and-windows](spare-time-and-windows.md) | What does an overloaded worker spend its time on, and where does it still collapse? |
 | [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
 
 ## The proxy

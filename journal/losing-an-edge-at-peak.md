@@ -1,6 +1,6 @@
 # Losing an edge at peak
 
-This replaces the shedding of bursts in [overload.md](overload.md), and the ration of [rationing.md](rationing.md).
+This replaces the shedding of bursts in [overload.md](overload.md), and the ration of [rationing.md](rationing.md). Its own shares have since given way to [a window](spare-time-and-windows.md).
 
 **Problem.** With three edges at 69% CPU or more, 0.5.0 often stayed in a bad state after one was lost: tiles' p99 at 6 to 17 s, ten times the retries, and workers
 half idle. A worker that was merely full took 512 waiting packets for lateness. Its ration was all or nothing for tiles, and paused repair. Each shed request went to
