@@ -57,3 +57,26 @@ No function of the edge had over 7.4% of its time, which was the copying of byte
 
 - **Memory is not quite flat.** It rose by 2.4 MiB a minute in the first half and 1.2 in the second, while the cache stayed at 1,605 MiB in the two readings taken of it. The cause was not looked for.
 - **Light phones met 2,929 refusals with 503,** of 181 million requests. The real phones repeat those, and none of theirs failed. The script kept neither their reason nor their time. The last reading's jump suggests one stall near the end, but that is a guess.
+
+## A zone at peak
+
+`bench/scale/zone.py` is a drill of two cities with three one-worker edges each, no cache, settling, and drivers who wait for offers. It ran twice on the same machine. All phones were real ones, since light ones do not fail over. The zone's processes froze for 20 s and were then killed, which loses no unsynced write. Payments ran at about 100 a second, which is two thirds of six edges' share of the target. So this is not the whole target: [10,000 payments a second](ten-thousand-payments.md) met a power cut only without tiles, and was not run again.
+
+| | 05f7a0c4 | b68cc702 |
+| --- | --- | --- |
+| Phones; each edge's share of its core, % | 8,000; 71 | 7,500; 66 |
+| Small reads at the lost edge, p99 ms | 953 | 972 |
+| Drawn keys; own keys, p99 ms | 954; 7,722 | 967; 3,436 |
+| Unknown writes with no key | 234 | 225 |
+| Doubts | 0 | 0 |
+| Offers lost | not measured | 0 of 5,113 |
+
+- **Own keys waited 7.7 s in the first run.** The lease ended 1.7 s after the loss, but the election came 4.4 s later. That led to [the change in how Patroni reaches etcd](failover-in-three-seconds.md).
+- **The first run's drivers outlasted the drill,** so the script counted 950 offers as lost that were made after every edge had stopped. It now keeps the fleet up for longer.
+- **Reads at the lost edge miss their 0.6 s,** as they did with idle edges, where they took 0.66 to 1.07 s. Nobody traced the rest.
+
+| Seconds from the loss, b68cc702 | -10 | 0 | 10 | 20 | 30 | 50 | 90 | 120 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Answered small requests' p99, ms | 486 | 769 | 641 | 552 | 542 | 507 | 479 | 460 |
+| Requests in their own city, % | 98.7 | 95.0 | 94.5 | 95.2 | 97.0 | 99.1 | 99.9 | 100.0 |
+| Requests a second at the lost edge | 2,070 | 24 | 0 | 453 | 936 | 1,333 | 1,750 | 1,768 |
