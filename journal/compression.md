@@ -50,3 +50,8 @@ requests for the sake of an optimisation. There are 32 for each worker instead, 
   would cost more phones more, so the manual states it.
 
 The library of zstd turns on `cc`'s parallel builds, which rebuilt every C dependency once.
+
+## What is left
+
+A cached body costs a twenty-fifth of nginx's CPU, since nginx compresses it at every hit. A body that is not cached costs
+1.5 times nginx's in gzip. That is miniz_oxide at level 2 beside zlib at level 1, and `flate2`'s `zlib-rs` has not been tried.

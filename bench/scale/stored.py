@@ -133,7 +133,7 @@ def stall(proxies: dict[str, Server]) -> None:
         for cores, long_bodies in [(1, 0), (1, 4), (2, 4)]:
             proxy.move_to(tuple(CPUS[:cores]))
             others = [wrk(proxy, "/8m", "gzip", long_bodies)] if long_bodies else []
-            waits.append(figure(wrk(proxy, "/small", "gzip", 2), r"99%\s+(\S+)"))
+            waits.append(figure(wrk(proxy, "/small", "gzip", 2), r"\s99%\s+(\S+)"))
             for load in others:
                 figure(load, r"(\d+) requests in")
         row(name, *waits)
