@@ -75,7 +75,20 @@ The beat saves 12 to 13%, for 4% of small requests' p50, 1% of tiles' and nothin
 
 **The beat gains nothing at the target.** With 30,000 phones on 14 workers that were 75% busy, an answer took 226, 238 and 234 µs. A build from before these changes had taken 217 to 224 an hour earlier, so not side by side, and it also lacked the gateway's steps, the histograms and the new overload control. Whether the rise is real, and whose, is not known. Such a worker already had a beat of 3.5 ms, and about 15 answers to share each wake-up. So the gain is that of an edge with time to spare, and adds no capacity.
 
-**Not measured again:** any ratio to nginx, the packaged build, and the held-out apps. The run that was to give them failed on a wrong `llvm-profdata`.
+## Beside 0.5.0 and nginx
+
+A default build of b68cc702 on the busy Xeon, with a core for each proxy and only two for all phones and backends. No request failed.
+
+| µs an answer | Now | 0.5.0 | nginx |
+| --- | --- | --- | --- |
+| Light trips, on new seeds | 187, 201, 202 | 248, 260, 261 | 312, 335, 328 |
+| Rush hour | 114, 127 | 135, 146 | 207, 226 |
+| Its small requests alone | 253, 296 | 340, 380 | 322, 387 |
+| A newcomer | 635, 625 | 750, 720 | 1,695, 1,995 |
+
+**Not every wait stayed within 5% of 0.5.0's.** On light trips small requests' p99 was 434, 443 and 432 ms against 413, 426 and 450, and tiles' waits rose by 3% at most. With small requests alone that p99 was 274, 282 against 243, 268, which is on the step described above. Newcomers waited 1 to 2 s at the median, against 0.7 to 1.0 in the first two runs. Their phones were probably short of CPU, since a run with one edge had 0.35 s, but that does not explain the difference between the builds.
+
+**Not measured again:** the packaged build, the held-out apps, and any ratio to nginx on the EPYC. The run that was to give them failed on a wrong `llvm-profdata`.
 
 ## What stands in the way
 
