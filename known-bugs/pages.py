@@ -31,8 +31,8 @@ def readme_section(bugs: list[Bug]) -> str:
         text += "".join(f"- {bug.what} ({bug.name})\n" for bug in worst) + "\n"
     else:
         text = "No bug that loses data or gives a wrong answer is known to be open.\n"
-    return text + (
-        f"[Known issues](docs/known-issues.md) lists all {len(bugs)} open bugs, each with advice and a test.\n"
+    return (
+        text + f"[Known issues](docs/known-issues.md) lists all {len(bugs)} open bugs, with advice and their tests.\n"
     )
 
 

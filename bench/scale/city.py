@@ -111,7 +111,8 @@ def main() -> None:
     parser.add_argument("--origin-ms", type=float, default=30, help="how far away the origin is")
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     with ProcessPoolExecutor(len(args.designs), multiprocessing.get_context("spawn")) as pool:
         runs = [pool.submit(run, args, design, number) for number, design in enumerate(args.designs, 1)]
         loads = "tiles", "distinct", "fetches", "over distinct", "hits in the last third"
