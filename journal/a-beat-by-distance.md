@@ -82,11 +82,11 @@ A default build of b68cc702 on the busy Xeon, with a core for each proxy and onl
 | µs an answer | Now | 0.5.0 | nginx |
 | --- | --- | --- | --- |
 | Light trips, on new seeds | 187, 201, 202 | 248, 260, 261 | 312, 335, 328 |
-| Rush hour | 114, 127 | 135, 146 | 207, 226 |
-| Its small requests alone | 253, 296 | 340, 380 | 322, 387 |
-| A newcomer | 635, 625 | 750, 720 | 1,695, 1,995 |
+| Rush hour | 114, 127, 125 | 135, 146, 142 | 207, 226, 214 |
+| Its small requests alone | 253, 296, 293 | 340, 380, 393 | 322, 387, 405 |
+| A newcomer | 635, 625, 633 | 750, 720, 700 | 1,695, 1,995, 1,835 |
 
-**Not every wait stayed within 5% of 0.5.0's.** On light trips small requests' p99 was 434, 443 and 432 ms against 413, 426 and 450, and tiles' waits rose by 3% at most. With small requests alone that p99 was 274, 282 against 243, 268, which is on the step described above. Newcomers waited 1 to 2 s at the median, against 0.7 to 1.0 in the first two runs. Their phones were probably short of CPU, since a run with one edge had 0.35 s, but that does not explain the difference between the builds.
+**Not every wait stayed within 5% of 0.5.0's.** On light trips small requests' p99 was 434, 443 and 432 ms against 413, 426 and 450, and tiles' waits rose by 3% at most. With small requests alone that p99 was 274, 282 and 272 against 243, 268 and 263, which is on the step described above. Newcomers waited 2.1, 1.0 and 0.9 s at the median, against 1.0, 0.7 and 1.1. Their phones were probably short of CPU, since a run with one edge had 0.35 s, so these say little.
 
 **Not measured again:** the packaged build, the held-out apps, and any ratio to nginx on the EPYC. The run that was to give them failed on a wrong `llvm-profdata`.
 
