@@ -61,3 +61,7 @@ where the client gives them to the whole connection.
 ## Left out
 
 One clock and one page cache; TLS backends, third-party clients, bindings and zones; faults at chosen steps of a payment; a deposed primary that wakes. CI does not run the audit.
+
+## The simulation's last look at a certificate
+
+Seed 777 failed its last check, that every edge shows the newest certificate. The edge had three workers and a budget of 4 MiB, and the connections of the last round of requests still filled it. So it refused the visitor, as the manual says that it does. The check was wrong to ask for a place there. It now accepts one failed visit only if the edge has itself counted a refusal for want of memory. It then waits until those connections must make way, and the second visit has to show the certificate. Seeds, faults and budgets are unchanged.

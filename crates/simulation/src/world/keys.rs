@@ -24,6 +24,8 @@ use crate::world::settings::{PER_USER_HOST, SHARED_HOST};
 use crate::world::{is_stormy, world};
 
 const CERTIFICATES: usize = 3;
+/// A connection that has been silent for 10 s makes way for a new one.
+const UNTIL_CONNECTIONS_MAKE_WAY: Duration = Duration::from_secs(11);
 /// An edge's lines before a rotation, and after each of its first two steps.
 const STEPS: [&str; 3] = [
     "secret_file = '../secret-0'",
@@ -137,7 +139,16 @@ impl Keys {
     /// Long after the last fault, every edge shows the certificate that is in the files.
     pub(crate) async fn check_edges(&self) {
         for edge in 0..world().edges.len() {
-            let shown = self.visit(&self.client(), edge).await.map(|sight| sight.certificate);
+            let refusals = &world().edges[edge].refusals;
+            let before = refusals.get();
+            let mut sight = self.visit(&self.client(), edge).await;
+            if sight.is_none() {
+                // The last round's connections may fill a small budget. The edge must say so, and then make way.
+                sleep(UNTIL_CONNECTIONS_MAKE_WAY).await;
+                check!(WORLD, refusals.get() > before, "edge-{edge} has room, and takes no connection");
+                sight = self.visit(&self.client(), edge).await;
+            }
+            let shown = sight.map(|sight| sight.certificate);
             let current = self.current.get();
             check!(
                 WORLD,
