@@ -41,7 +41,7 @@ STAGES = [
     Stage("install", ".ci/install"),
     Stage("build", f"cargo build {WORKSPACE} --all-targets"),
     Stage("build-release", "cargo build --locked --release --package larkwire-cli --features saved-tickets"),
-    Stage("build-released", f"interop/build-released.sh {TARGET}/interop/released {RELEASED}"),
+    Stage("build-released", f"checks/interop/build-released.sh {TARGET}/interop/released {RELEASED}"),
     Stage("build-qlog", f"{QLOG} --no-run", ("install",)),
     Stage("build-bindings", building_in("bindings", "crates/mobile/generate.sh target/ci/generated dev"), ("install",)),
     Stage("build-peers", "cargo build --release --manifest-path bench/Cargo.toml --workspace", ("install",)),
@@ -59,7 +59,7 @@ STAGES = [
     ),
     Stage(
         "known-bugs",
-        "known-bugs/run.py",
+        "checks/known-bugs/run.py",
         ("install", "build", "build-release", "build-bindings"),
         own_cores=6,
     ),
@@ -79,7 +79,7 @@ STAGES = [
     campaign(4, own_cores=4),
     campaign(1, own_cores=2),
     campaign(2, own_cores=4),
-    Stage("interop", "interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=4),
+    Stage("interop", "checks/interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=4),
     Stage(
         "whole-edge",
         f"cargo nextest run {WORKSPACE} --run-ignored only --no-capture whole_edge_of_7500",

@@ -1,5 +1,5 @@
 # From the repository's root: docker build --file deploy/Dockerfile --tag larkwire .
-# docs/containers.md has the steps to run it.
+# docs/reference/containers.md has the steps to run it.
 
 FROM rust:1.95-bookworm AS build
 RUN rustup component add llvm-tools

@@ -164,7 +164,7 @@ groups:
           description: >-
             An edge or a backend failed between a claim and its stored response. As user `larkwire`, run `larkwire
             ledger list --ledger /var/lib/larkwire/ledger.db`, or give your PostgreSQL URL. Then settle each key
-            (docs/doubts.md).
+            (docs/runbooks/doubts.md).
 
       - alert: LarkwireVoidsBarred
         expr: max by (route) (larkwire_voids_barred) == 1
@@ -173,7 +173,7 @@ groups:
           summary: "A payment on {{ $labels.route }} succeeded with no larkwire-result, so no edge believes its voids"
           description: >-
             A handler keeps no row of its attempts, and payments with no result stay in doubt. Mend it, resolve its
-            open claims, and run `larkwire ledger voids --allow {{ $labels.route }}` (docs/settling.md).
+            open claims, and run `larkwire ledger voids --allow {{ $labels.route }}` (docs/reference/settling.md).
 
       - alert: LarkwireSettlePathIgnored
         expr: max by (route) (larkwire_settle_path_ignored) == 1
@@ -251,7 +251,7 @@ groups:
           description: >-
             Requests are turned away unprocessed, tiles first. Add edges if `larkwire_lag_seconds` or memory is high, or
             backends if the reason is `backend_busy` or `route_busy`. Otherwise single phones may be filling their
-            `connection_memory` (docs/edge.md).
+            `connection_memory` (docs/reference/edge.md).
 
       # A ration comes and goes within seconds, so this asks whether there was one for most of the time.
       - alert: LarkwireLastingRation

@@ -1,4 +1,4 @@
-# Three edges, each on port 443 of a node of its own. docs/containers.md has the steps, and says what was not run.
+# Three edges, each on port 443 of a node of its own. docs/reference/containers.md has the steps, and says what was not run.
 
 apiVersion: v1
 kind: ConfigMap

@@ -1,10 +1,10 @@
 # Journal
 
 Why each design won: the problem, the options with their numbers, and the wrong guesses. An entry's figures are
-those of its day. Today's are in [performance.md](../docs/performance.md). An entry that a later design has replaced says so in its first line.
+those of its day. Today's are in [performance.md](../docs/reference/performance.md). An entry that a later design has replaced says so in its first line.
 
 The *reference workload* is a generated ride-hailing rush hour that is kept outside this repository. The built-in
-`rush-hour` of [the lab](../docs/lab.md#workloads) has the same shape, and `city` and `rural` are the lab's links.
+`rush-hour` of [the lab](../docs/reference/lab.md#workloads) has the same shape, and `city` and `rural` are the lab's links.
 
 Each file in [bugs](bugs) tells of one bug: who found it, its cause, the fix, the cost and the test. The testers were models.
 Their numbers have gaps, and a few bugs are told only in their design's entry.

@@ -1,7 +1,7 @@
 # Why each assumption is needed
 
 Some of the bugs that were listed for 0.3.0 asked for what no system can do: in each, two histories look alike and need different answers.
-They stand once as [the assumptions](../docs/guarantees.md#assumptions). What each one hides is a listed bug too.
+They stand once as [the assumptions](../docs/concepts/guarantees.md#assumptions). What each one hides is a listed bug too.
 
 | Assumption | Why |
 | --- | --- |

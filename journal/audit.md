@@ -2,7 +2,7 @@
 
 **Problem.** Tests that are written with the code share its assumptions. The promises also had to be checked from outside, on a live system under load and faults.
 
-[The audit](../audit/README.md) was written by a model that wrote none of the product. It lists [every promise](../audit/promises.md), and plays 28 scenes with a workload, backends and a checker of its own.
+[The audit](../checks/audit/README.md) was written by a model that wrote none of the product. It lists [every promise](../checks/audit/promises.md), and plays 28 scenes with a workload, backends and a checker of its own.
 Phones write down what they send and get back, and backends each request before they answer. Rules then hold that record to the promises. Every run also puts 31 violations into one record, and all must be caught.
 Rules of time were reported apart from those of correctness, since a busy machine can break them. [Later](loosened-tests.md) they came to decide the exit code, and scenes were added.
 
@@ -142,7 +142,7 @@ With both fixes and the same seed, `upgrade-sqlite`, `upgrade-at-once` and `long
 - It has no TLS backends, third-party clients, bindings or regions.
 - Where edges or backends are struck, it does not ask whether each doubt was needed.
 
-[promises.md](../audit/promises.md) has the whole list.
+[promises.md](../checks/audit/promises.md) has the whole list.
 
 ## Tests that changed
 

@@ -83,7 +83,7 @@ It was wider than the manual in one case, a read with `method` in a header's nam
 
 ## On 32 cores
 
-One run of `scripts/drill.sh full` on 6b70163b, with nothing else running, fitted 12,000 phones. All 14 rules held over 1,151,938 requests and 85,353 payments. [The manual](../docs/performance.md#400-edges-on-one-machine) has its aims.
+One run of `scripts/drill.sh full` on 6b70163b, with nothing else running, fitted 12,000 phones. All 14 rules held over 1,151,938 requests and 85,353 payments. [The manual](../docs/reference/performance.md#400-edges-on-one-machine) has its aims.
 In the calm time the edges took 7.0 cores and 2.7 GiB, the phones 5.5 cores, and the ledger 3.9.
 
 The small p99 was 4.1 to 5.8 s while a region was cut off or a zone lost, against 459 ms. It counts payments, and those with an app's own key waited 16 to 21 s for their shard. Drawn keys had a p99 of 5.2 s in the lost zone, with one shard in each region.

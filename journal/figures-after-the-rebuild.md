@@ -1,7 +1,7 @@
 # The first figures after the rebuild
 
 Each part was measured here as it was finished, on the new QUIC engine and data path, so the runs come from several commits. They include the
-breakdowns and side experiments that the manual leaves out. Today's figures are in [performance.md](../docs/performance.md).
+breakdowns and side experiments that the manual leaves out. Today's figures are in [performance.md](../docs/reference/performance.md).
 
 ## Beside the peers
 
@@ -17,7 +17,7 @@ up to four times. The *floor* is the interactive p99 with no tiles, headers or l
 
 ### Recorded links
 
-Each link has `city`'s delay and a 1 MB queue, and its capacity comes from a [recording](../docs/lab.md#cellular-links). Each cell is Larkwire : best peer : hedging peer, with 8% loss
+Each link has `city`'s delay and a 1 MB queue, and its capacity comes from a [recording](../docs/reference/lab.md#cellular-links). Each cell is Larkwire : best peer : hedging peer, with 8% loss
 unless it says otherwise. Waits are in ms, and "never" is a percentile that falls among failures.
 
 | Link | Floor | Interactive p99 | The same, no loss | Tile p50 | Tile p99 | Failed, % | Interactive p99 of 0.1.0, `baseline` |
@@ -229,7 +229,7 @@ only that node's Patroni is paused. It takes 2 to 5 s from the return of a prima
 and the network was a tunnel with a round trip of about 3 ms. **The aim of 15 ms at p99 is missed.** Every payment was replayed and checked.
 Ranges are over the four machines. For whole edges, "added" is a difference of percentiles, which noise in requests with no key lowers.
 
-| Payers | Keys | Standbys | [Gatherers](../docs/postgresql.md#the-gatherer) | Added p50, ms | Added p99, ms | PostgreSQL's CPU a payment, ms | WAL a payment, KB |
+| Payers | Keys | Standbys | [Gatherers](../docs/reference/postgresql.md#the-gatherer) | Added p50, ms | Added p99, ms | PostgreSQL's CPU a payment, ms | WAL a payment, KB |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Whole edges | 1.6 million | two | yes | 47-57 | 53-90 | 0.49 | 1.4 |
 | Whole edges | 1.4 million | two | no | 98-115 | 270-374 | 1.36 | 1.5 |
@@ -237,7 +237,7 @@ Ranges are over the four machines. For whole edges, "added" is a difference of p
 | Ledger work only | 101 million | none | yes | 12-21 | 30-46 | 0.51 | 3.2 |
 
 The runs began just after a checkpoint, and keys expired on only one shard of the first, which the WAL column leaves out. Gatherers took another 0.15 to 0.22 ms a payment. A key with a 200-byte
-response body took 573 bytes at either size: 512 in the table, 41 in the key index and 20 in the time index. [ledger.md](../docs/ledger.md#size) has the sizing.
+response body took 573 bytes at either size: 512 in the table, 41 in the key index and 20 in the time index. [ledger.md](../docs/reference/ledger.md#size) has the sizing.
 
 On SQLite (`bench/ledger/run.py --sqlite --seconds 10`, processes that do only ledger work), three runs at e5c1ab7:
 
@@ -295,7 +295,7 @@ worst of three runs at dd35804, on a 32-core AMD EPYC that ran up to seven cases
 The kernel takes about a fifth of the time. No function takes over 6% of the instructions.
 
 **Packets of a third-party client**, both ways: Chromium at one request a second for 100 s (`interop/battery.py`, seeds 1 to 3, at de869f1). The aim is that
-[help](../docs/protocol.md#help-for-third-party-clients) at most doubles them.
+[help](../docs/reference/protocol.md#help-for-third-party-clients) at most doubles them.
 
 | Link | With help | Edge with `standard` | Worst ratio |
 | --- | --- | --- | --- |

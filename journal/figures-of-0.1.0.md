@@ -1,14 +1,14 @@
 # The figures of 0.1.0
 
 These runs were made on noq, before the work on recorded links. They are kept to compare with. Today's are in
-[performance.md](../docs/performance.md).
+[performance.md](../docs/reference/performance.md).
 
 ## On recorded cellular links
 
     bench/run.sh --traces FOLDER --cases recorded,radio,constant --stacks larkwire,peers,hedged --phones 40 --seed 1
 
 Measured at commit 00a40c0 with the built-in rush hour, 40 phones for 40 s, on 8-core AMD EPYC virtual machines with 7 runs at a time. Each figure is
-the median of seeds 1 to 3. Each link has `city`'s delay and a 1 MB queue, and its capacity comes from a [recording](../docs/lab.md#cellular-links).
+the median of seeds 1 to 3. Each link has `city`'s delay and a 1 MB queue, and its capacity comes from a [recording](../docs/reference/lab.md#cellular-links).
 In 10 of the 1,152 runs, 1% of packets left the link 5 to 10 ms late. No stack gave a wrong answer.
 
 The *best peer* is the best of nginx, Caddy, quinn and three tunings of quiche, for each figure separately. The *hedging peer* is quiche with an app that

@@ -1,7 +1,7 @@
 # The runs behind 0.2.0's figures
 
 **Problem.** The manual's figures came from several commits, some from one run, and many of 0.1.0's from other days and machines. So the product was frozen at b10d8a2, and everything was
-measured again beside 00a40c0. The seeds, 21 to 23, were chosen beforehand. [performance.md](../docs/performance.md) has the commands and the medians, and [figures-edge](figures-edge.md) the runs of one edge.
+measured again beside 00a40c0. The seeds, 21 to 23, were chosen beforehand. [performance.md](../docs/reference/performance.md) has the commands and the medians, and [figures-edge](figures-edge.md) the runs of one edge.
 Three figures with slashes are runs 1, 2 and 3, unless the heading says otherwise.
 
 ## What we had wrong

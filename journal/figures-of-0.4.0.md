@@ -1,7 +1,7 @@
 # The figures of 0.4.0
 
 The manual's figures were of three releases, and its ratio on whole trips set our runs beside peers from another day. So everything that it keeps was measured again, with all stacks side by side on
-a 32-core AMD EPYC virtual machine that ran nothing else. The seeds were new, and chosen beforehand. [performance.md](../docs/performance.md) has the commands and the medians. No answer was wrong.
+a 32-core AMD EPYC virtual machine that ran nothing else. The seeds were new, and chosen beforehand. [performance.md](../docs/reference/performance.md) has the commands and the medians. No answer was wrong.
 
 | Set | Commit | What |
 | --- | --- | --- |

@@ -3,7 +3,7 @@
 ledger-scale.md left a miss: 105 ms at p99 against 20, at 1.15 ms of the primary's CPU a payment. This is the search for
 the cause. **No change to the SQL or the settings reached the target, and none was kept.** A load of 40 processes in place
 of 400 did reach it once, at 11.6 ms. Every figure is from one run, on a 32-core AMD EPYC virtual machine.
-The search led to [the gatherer](../docs/postgresql.md#the-gatherer).
+The search led to [the gatherer](../docs/reference/postgresql.md#the-gatherer).
 
 ## The SQL is a third of the cost
 

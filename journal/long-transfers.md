@@ -16,7 +16,7 @@ Past 256 KiB, the client asks for the rest with `Range` and `If-Range`. It does 
 
 A refused rest is asked for again ([F2546](bugs/bug-F2546-rest-of-a-download-refused-once.md)).
 
-`bench/transfers.py` downloads 100 MB on `city`, with three edges. The figures are in [performance.md](../docs/performance.md). A kill costs most, since the silence has to be noticed first. After a take-over the download needed a second request too, but never paused for more than 0.7 s. A tunnel needs none.
+`bench/transfers.py` downloads 100 MB on `city`, with three edges. The figures are in [performance.md](../docs/reference/performance.md). A kill costs most, since the silence has to be noticed first. After a take-over the download needed a second request too, but never paused for more than 0.7 s. A tunnel needs none.
 
 ## The hang
 

@@ -16,7 +16,7 @@ app's own retries got a new key. The setting that should stop a double charge ca
 | More rules of likeness | In each stack that was left, Larkwire is shown the same as in one that must work. |
 | Larkwire last in the chain | The same bugs show with plain OkHttp. |
 | Compare retries by bytes at the edge | It closes none of them, and reopens F61 and F347. |
-| **The app declares, and the call counts** | Chosen. The rules are in [the manual](../docs/mobile.md#payments). |
+| **The app declares, and the call counts** | Chosen. The rules are in [the manual](../docs/reference/mobile.md#payments). |
 
 A call has one *place*, which is free, challenged (a whole 401), redirected (a 307 or 308) or taken. Requests are compared only for equality of method,
 URL and bytes. A payment's call is the case in which the app's own request owns the place.

@@ -2,7 +2,7 @@
 
 The journal, the tests and the history of 0.2.0 knew of 56 faults, eight more from its checks (N), and 26 weakened promises (H).
 Most of the verdicts below come from reading the code. Only a named test or figure was run.
-An open entry that can be shown, and misses more than an aim of speed, is a [known issue](../docs/known-issues.md) with a test. Entry 9 is R9 in `known-bugs/bugs.toml`, and so on, and has a journal entry of that name. Entries 7, 10, 25 and 40 are listed under the F numbers in their rows.
+An open entry that can be shown, and misses more than an aim of speed, is a [known issue](../docs/reference/known-issues.md) with a test. Entry 9 is R9 in `known-bugs/bugs.toml`, and so on, and has a journal entry of that name. Entries 7, 10, 25 and 40 are listed under the F numbers in their rows.
 
 | Entry | Fault | State | Why |
 | --- | --- | --- | --- |

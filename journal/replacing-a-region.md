@@ -12,7 +12,7 @@ The manual's way back from a lost shard ended with a restart of every edge, sinc
 | A reload changes the list in place | Not built. It is still a change on 400 machines |
 | **The URLs hold names, and the operator points those at the new servers** | Chosen. It needs no new rule |
 
-An edge looks a name up for each connection. The new store lacks that edge's last batch, so the edge declares the loss again, as after any rollback. The loss has been announced by then, so it stays confined to that shard. That is why the [runbook](../docs/regions.md) waits for every edge before it accepts the loss. `join --replace` comes before the names change, since a running edge could write a row into the empty store and so keep it from joining.
+An edge looks a name up for each connection. The new store lacks that edge's last batch, so the edge declares the loss again, as after any rollback. The loss has been announced by then, so it stays confined to that shard. That is why the [runbook](../docs/runbooks/regions.md) waits for every edge before it accepts the loss. `join --replace` comes before the names change, since a running edge could write a row into the empty store and so keep it from joining.
 
 An edge that misses that wait declares the loss once more, and every shard then refuses undated keys until the operator repeats three steps. The edge could excuse the missing batch when the charter shows a replacement. It was left as it is, since such an edge may have gone on committing at the old store.
 

@@ -45,4 +45,4 @@ Its visitor was refused over TCP by an edge that had restarted beside a retired 
 
 ## Not run
 
-The machine had no Docker engine and no cluster, so the Dockerfile and the manifest have not been run. [The page](../docs/containers.md) says so.
+The machine had no Docker engine and no cluster, so the Dockerfile and the manifest have not been run. [The page](../docs/reference/containers.md) says so.

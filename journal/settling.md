@@ -6,7 +6,7 @@ The transport leaves a dead edge in half a second, but the payments that the edg
 
 ## The design
 
-The backend keeps a row for each attempt, and a question either finds the result or voids that one attempt for good ([the manual](../docs/settling.md)). A void makes a late copy harmless, so anyone may ask at any time, and no rule needs a clock or a dead edge.
+The backend keeps a row for each attempt, and a question either finds the result or voids that one attempt for good ([the manual](../docs/reference/settling.md)). A void makes a late copy harmless, so anyone may ask at any time, and no rule needs a clock or a dead edge.
 
 | Question | Chosen | Rejected, and why |
 | --- | --- | --- |

@@ -40,7 +40,7 @@ One worker on a whole core, in builds side by side. Its peak was 6,000 answers a
 | Rush hour at three times the peak: answers; payments' p99 in the first 8 s | 104 to 117%; 0.4 to 0.8 | the old controller: 87 to 90%; 0.7 to 2.1 |
 | One copy under a ration, against none | 104%; 0.38 | 100%; 0.55 |
 
-On trips at about 1.5 times the peak, three runs each, turns for bulk data give a small p99 of 0.52 to 0.59 s, against 0.56 to 1.67 without. [The manual's table](../docs/performance.md#overload) is from the same machine and hour.
+On trips at about 1.5 times the peak, three runs each, turns for bulk data give a small p99 of 0.52 to 0.59 s, against 0.56 to 1.67 without. [The manual's table](../docs/reference/performance.md#overload) is from the same machine and hour.
 
 ## The model
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from repository import ROOT, tracked
 
 # The journal is history, so it may name tests that are gone.
-TEST_LISTS = ["docs/guarantees.md", "docs/limits.md", "crates/qpack/known-faults.md"]
+TEST_LISTS = ["docs/concepts/guarantees.md", "docs/concepts/limits.md", "crates/qpack/known-faults.md"]
 # A table's last column, or a line that is labelled so.
 NAMES_TESTS = r"(?:\||\*\*Tests?:\*\*)([^|\n]*)\|?$"
 

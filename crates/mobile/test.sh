@@ -43,7 +43,7 @@ run_python() {
 # The manual's payment sample, as a function for tests/SampleTest.kt.
 kotlin_sample() {
     echo 'import larkwire.*; suspend fun Checkout.sample(larkwire: Client) {'
-    sed -n '/^val payment = /,/^}$/{s|"https://api.example.com/payments"|url|;p}' ../../docs/mobile.md
+    sed -n '/^val payment = /,/^}$/{s|"https://api.example.com/payments"|url|;p}' ../../docs/reference/mobile.md
     echo '}'
 }
 

@@ -65,7 +65,7 @@ pub(crate) struct Args {
     #[arg(long, value_name = "STATUSES", value_parser = statuses)]
     refused_statuses: Option<Statuses>,
     /// Where the backend is asked about a payment that has no result, such as /settle. Every handler of payments must
-    /// keep the table of attempts that docs/settling.md describes
+    /// keep the table of attempts that docs/reference/settling.md describes
     #[arg(long, value_name = "PATH")]
     settle_path: Option<String>,
     /// States that reads have no effects. A late one may then go to a second backend too, and early data runs at once

@@ -1,4 +1,4 @@
-// A rider's and a driver's app, less their screens: Retrofit and gRPC on one OkHttpClient. See docs/guide-app.md.
+// A rider's and a driver's app, less their screens: Retrofit and gRPC on one OkHttpClient. See docs/start/guide-app.md.
 package ride
 
 import io.grpc.Status

@@ -1,4 +1,4 @@
-//! The Larkwire client for Kotlin, Swift and Python, through UniFFI. See docs/mobile.md.
+//! The Larkwire client for Kotlin, Swift and Python, through UniFFI. See docs/reference/mobile.md.
 //!
 //! Numbers are signed throughout, since Java cannot call Kotlin functions that take unsigned ones.
 

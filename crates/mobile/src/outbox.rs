@@ -1,4 +1,4 @@
-//! Payments that are stored with no network, and sent later. See docs/outbox.md.
+//! Payments that are stored with no network, and sent later. See docs/reference/outbox.md.
 
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};

@@ -1,4 +1,4 @@
-// Carries a URLSession's requests. See docs/swift.md, and journal/url-session.md for the reasons.
+// Carries a URLSession's requests. See docs/reference/swift.md, and journal/url-session.md for the reasons.
 import Foundation
 #if canImport(FoundationNetworking)
 import FoundationNetworking

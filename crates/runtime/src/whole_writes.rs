@@ -1,5 +1,5 @@
 //! How a server says that a write's success means that its body has arrived, and how either end says that it does not.
-//! See docs/protocol.md.
+//! See docs/reference/protocol.md.
 
 use http::{HeaderMap, HeaderName, HeaderValue};
 

@@ -1,4 +1,4 @@
-//! The whole system in one thread and in virtual time, under faults that a seed draws. `docs/simulation.md` says how to
+//! The whole system in one thread and in virtual time, under faults that a seed draws. `docs/reference/simulation.md` says how to
 //! run it and how to add to it.
 //!
 //! The [`world`] has the phones, edges, ledger and backends, each a process of the [`kernel`]. The [`plot`] starts them,

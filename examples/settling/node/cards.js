@@ -1,4 +1,4 @@
-// A backend that charges cards at a processor which deduplicates by key. It keeps the contract of docs/settling.md.
+// A backend that charges cards at a processor which deduplicates by key. It keeps the contract of docs/reference/settling.md.
 //
 //     psql "$DATABASE_URL" --file schema.sql
 //     npm install && PROCESSOR_URL=https://processor.example.com/charges PORT=8080 node cards.js

@@ -1,4 +1,4 @@
-"""A backend whose payments are rows of its own database. It keeps the contract of docs/settling.md.
+"""A backend whose payments are rows of its own database. It keeps the contract of docs/reference/settling.md.
 
     psql "$DATABASE_URL" --file schema.sql
     uvicorn wallet:app --port 8080

@@ -1,4 +1,4 @@
-//! `larkwire check-backend`: plays an edge, to test backends against the contract of docs/settling.md.
+//! `larkwire check-backend`: plays an edge, to test backends against the contract of docs/reference/settling.md.
 
 mod backend;
 mod exchange;

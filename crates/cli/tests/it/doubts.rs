@@ -10,7 +10,7 @@ use crate::desk::*;
 
 #[tokio::test]
 async fn the_manuals_commands_work_as_printed() {
-    let manual = include_str!("../../../../docs/doubts.md");
+    let manual = include_str!("../../../../docs/runbooks/doubts.md");
     let commands: Vec<_> = manual.lines().filter(|line| line.starts_with("    larkwire ")).collect();
     let (single, many) = commands.split_at(5);
     let expected = [Status::InDoubt, Status::InDoubt, receipt("{}", true), Status::Unstored { status: 200 }];

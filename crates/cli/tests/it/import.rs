@@ -11,7 +11,7 @@ async fn import(desk: &Desk, content: &str, flags: &str) -> Result<String, Strin
 
 #[tokio::test]
 async fn the_manuals_steps_let_new_keys_run_and_no_lost_one() {
-    let manual = include_str!("../../../../docs/ledger.md");
+    let manual = include_str!("../../../../docs/reference/ledger.md");
     let desk = Desk::with_doubts(&[]).await;
     desk.run("identity --change").await.unwrap();
     desk.write("paid.csv", format!("key\n{A}\n{C}\n"));

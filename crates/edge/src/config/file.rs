@@ -1,4 +1,4 @@
-//! The settings of the TOML file and their defaults. `docs/edge.md` and `docs/payments.md` describe them.
+//! The settings of the TOML file and their defaults. `docs/reference/edge.md` and `docs/reference/payments.md` describe them.
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};

@@ -1,5 +1,5 @@
 //! The edge's side of what it and a backend say about attempts: the fields of a forward, and one question at the
-//! route's `settle_path`. `docs/settling.md` has the backend's side.
+//! route's `settle_path`. `docs/reference/settling.md` has the backend's side.
 
 use std::sync::Arc;
 

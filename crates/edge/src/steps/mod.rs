@@ -1,4 +1,4 @@
-//! What a route does to the requests that it has admitted, and to all of its answers. `docs/gateway.md` has the order.
+//! What a route does to the requests that it has admitted, and to all of its answers. `docs/reference/gateway.md` has the order.
 //!
 //! Each step is a plain function of a head, so every protocol shares it. A request's steps run once, on the head that its
 //! retries, hedges and cache fetches are all made from. A response's steps run last, so no store holds their work.

@@ -95,7 +95,7 @@ async fn metrics_count_responses_refusals_and_payments_across_a_reload() {
 async fn the_example_alerts_and_the_manual_name_only_metrics_that_exist() {
     let (site, _backend) = Site::with_mock("settle_path = '/settle'").await;
     let served = site.admin("/metrics").await;
-    for file in ["deploy/alerts.yml", "docs/operations.md"] {
+    for file in ["deploy/alerts.yml", "docs/reference/operations.md"] {
         let text = std::fs::read_to_string(format!("{}/../../{file}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
         let names: Vec<_> = words.filter(|word| word.starts_with("larkwire_")).collect();

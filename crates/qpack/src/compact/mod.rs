@@ -9,7 +9,7 @@
 //! - The encoder names the [slot](table) that an insert takes and the entries that leave. An entry
 //!   in constant use never has to move, so it cannot pin the table.
 //!
-//! `docs/protocol.md` has the wire format.
+//! `docs/reference/protocol.md` has the wire format.
 
 mod alphabet;
 mod bits;

@@ -1,4 +1,4 @@
-//! What the size of a block reveals (RFC 9204 section 7.1). See `docs/security.md`.
+//! What the size of a block reveals (RFC 9204 section 7.1). See `docs/concepts/security.md`.
 
 use larkwire_qpack::{Field, Sensitivity};
 use rand::SeedableRng;

@@ -43,7 +43,7 @@ pub(crate) const HANDSHAKE_DONE: u64 = 0x1e;
 /// These two are from draft-ietf-quic-ack-frequency.
 pub(crate) const IMMEDIATE_ACK: u64 = 0x1f;
 pub(crate) const ACK_FREQUENCY: u64 = 0xaf;
-/// These three are Larkwire's own, and go only to a peer that has asked for them (docs/protocol.md).
+/// These three are Larkwire's own, and go only to a peer that has asked for them (docs/reference/protocol.md).
 pub(crate) const PARITY: u64 = 0x2c57;
 pub(crate) const TIMESTAMP: u64 = 0x2c58;
 pub(crate) const STRIPING: u64 = 0x2c59;

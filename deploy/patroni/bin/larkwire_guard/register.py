@@ -14,7 +14,7 @@ FORMAT = 2
 
 class EarlierRelease(Exception):
     def __repr__(self) -> str:
-        return "finding that an earlier release runs this shard: upgrade it with 0.5.0, as docs/postgresql.md says"
+        return "finding that an earlier release runs this shard: upgrade it with 0.5.0, as docs/reference/postgresql.md says"
 
 
 @dataclass(frozen=True)

@@ -1,4 +1,4 @@
-//! A route's settings for the cache and for compression. `docs/cache.md` describes them.
+//! A route's settings for the cache and for compression. `docs/reference/cache.md` describes them.
 
 use super::concern::concern;
 use crate::config::values::{Parameter, Span};

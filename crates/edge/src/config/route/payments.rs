@@ -1,4 +1,4 @@
-//! A route's settings for payments. `docs/payments.md` describes them.
+//! A route's settings for payments. `docs/reference/payments.md` describes them.
 
 use http::StatusCode;
 
@@ -12,7 +12,7 @@ concern! {
         /// before a handler acts. See `journal/stated-refusals.md`.
         pub(crate) refused_statuses: Option<Vec<RefusedStatus>>,
         /// Where the backend is asked about an attempt. It is unset because a handler that keeps no row of its attempts would
-        /// make the answers false. Set it once all keep `docs/settling.md`'s contract. See `journal/settling.md`.
+        /// make the answers false. Set it once all keep `docs/reference/settling.md`'s contract. See `journal/settling.md`.
         pub(crate) settle_path: Option<SettlePath>,
         /// Asks there by a gRPC call, since a gRPC server turns an empty POST away.
         pub(crate) settle_is_grpc: bool,

@@ -1,4 +1,4 @@
-//! A route's settings as a gateway. `docs/gateway.md` describes them.
+//! A route's settings as a gateway. `docs/reference/gateway.md` describes them.
 
 use std::ops::Deref;
 use std::path::PathBuf;

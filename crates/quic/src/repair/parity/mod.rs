@@ -1,7 +1,7 @@
 //! A Reed-Solomon code over the last packets of a burst.
 //!
 //! Earlier losses are retransmitted while the burst is still going, and cost it nothing. A loss in the last
-//! round trip costs a whole round trip more, unless parity mends it. docs/protocol.md gives the format.
+//! round trip costs a whole round trip more, unless parity mends it. docs/reference/protocol.md gives the format.
 //!
 //! Each packet is a *row* of shards, and each *column* is a code of its own. A PARITY frame needs a header,
 //! so it holds a little less than a row, and the next frame goes on where it stopped.

@@ -1,4 +1,4 @@
-//! The backends' half of a payment. With `settle_path` they keep the contract of `docs/settling.md`.
+//! The backends' half of a payment. With `settle_path` they keep the contract of `docs/reference/settling.md`.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
