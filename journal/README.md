@@ -9,12 +9,22 @@ The *reference workload* is a generated ride-hailing rush hour that is kept outs
 Each file in [bugs](bugs) tells of one bug: who found it, its cause, the fix, the cost and the test. The testers were models.
 Their numbers have gaps, and a few bugs are told only in their design's entry.
 
+## Read these 15 first
+
+They have a ★ in the tables below.
+
+1. Why small requests are fast: [compact-blocks](compact-blocks.md), [quic-engine](quic-engine.md), [radio-links](radio-links.md), [repair](repair.md).
+2. What the client does when an edge fails: [navigator](navigator.md), [call-machine](call-machine.md), [true-outcomes](true-outcomes.md).
+3. The edge's cost, overload and releases: [short-way](short-way.md), [spare-time-and-windows](spare-time-and-windows.md), [one-way-take-over](one-way-take-over.md).
+4. Why a payment runs at most once: [ledger-format-2](ledger-format-2.md), [settling](settling.md), [ledger-old-disks](ledger-old-disks.md).
+5. How the whole is tested and measured: [simulation](simulation.md), [where-the-time-goes](where-the-time-goes.md).
+
 ## Header compression
 
 | Entry | Question |
 | --- | --- |
 | [qpack-policy](qpack-policy.md) | What does the standard encoder insert, and how does it keep room? |
-| [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
+| ★ [compact-blocks](compact-blocks.md) | How do 1.5 kB of headers become a few dozen bytes? |
 | [short-lived-values](short-lived-values.md) | How is a value compressed that is gone before its insert is acknowledged? |
 | [held-header-blocks](held-header-blocks.md) | Where does a blocked header block wait, and who pays for it? |
 | [no-indexing](no-indexing.md) | How is a stranger's text kept out of the table? |
@@ -24,10 +34,10 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 
 | Entry | Question |
 | --- | --- |
-| [quic-engine](quic-engine.md) | Why is QUIC our own, and what did that gain? |
+| ★ [quic-engine](quic-engine.md) | Why is QUIC our own, and what did that gain? |
 | [quic-audit](quic-audit.md) | How was the engine tested against a hostile peer, and what did that find? |
 | [congestion-control](congestion-control.md) | How fast may a sender go when loss is not congestion? |
-| [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
+| ★ [radio-links](radio-links.md) | What does a sender do on a link that swings and stalls? |
 | [jitter](jitter.md) | How is jitter told from a queue? |
 | [careful-resume](careful-resume.md) | How fast may a new connection start? |
 | [fewer-sends](fewer-sends.md) | Do one grid, lazy acknowledgements or longer bursts save an edge CPU? |
@@ -35,7 +45,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [scheduling](scheduling.md) | In what order do streams leave? |
 | [urgency](urgency.md) | How does a small request pass tiles, marked or not and at any size? |
 | [long-streams](long-streams.md) | When is a stream a series of messages? |
-| [repair](repair.md) | What is sent again before it is known to be lost? |
+| ★ [repair](repair.md) | What is sent again before it is known to be lost? |
 | [lone-pushes](lone-pushes.md) | What does a link's first loss cost a small message? |
 | [stock-clients](stock-clients.md) | What can an edge do for a client whose uplink it cannot repair? |
 | [unread-responses](unread-responses.md) | Can a response have credit that unread ones cannot hold? |
@@ -55,11 +65,11 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [subscriptions](subscriptions.md) | How do events outlive their edge, and why do phones move with no fault? |
 | [outbox](outbox.md) | How is a payment stored with no network, and still run once? |
 | [failover](failover.md) | What becomes of the requests that a failing edge catches? |
-| [call-machine](call-machine.md) | What owns "may it have run?", and how is every order of events searched? |
+| ★ [call-machine](call-machine.md) | What owns "may it have run?", and how is every order of events searched? |
 | [long-transfers](long-transfers.md) | How does a download go on at another edge, and a file get sent again, with no two versions joined? |
 | [modes](modes.md) | What stays with Larkwire when an app turns it off? |
 | [failure-detector](failure-detector.md) | How can a phone leave a dead edge in half a second, and yet not flood a stalled radio? |
-| [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
+| ★ [navigator](navigator.md) | How does one state machine decide where a phone is connected, and when it is offline? |
 | [edge-choice](edge-choice.md) | Which of 400 edges should a phone use, and would 0-RTT get it there sooner? |
 | [directory](directory.md) | How do phones find their city, and share out a fault? |
 | [waiting](waiting.md) | What may a waiting phone send, and what happens to its limits while it is suspended or policed? |
@@ -69,7 +79,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [latest-values](latest-values.md) | Which value is replaced, and what holds after an unknown outcome? |
 | [upload-progress](upload-progress.md) | What is counted on each wire? |
 | [end-marks](end-marks.md) | What shows that a body is whole behind a proxy? |
-| [true-outcomes](true-outcomes.md) | What does an answer prove, and when is a refusal waited out? |
+| ★ [true-outcomes](true-outcomes.md) | What does an answer prove, and when is a refusal waited out? |
 | [edge-or-plain-server](edge-or-plain-server.md) | How does a client know what it is talking to? |
 | [order-numbers](order-numbers.md) | What does a latest value's number rest on? |
 
@@ -100,7 +110,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [proxy-cost](proxy-cost.md) | What does a request cost it? |
 | [data-path](data-path.md) | How near to the roofline is a proxied request, and what is in the way? |
 | [cost-of-whole-trips](cost-of-whole-trips.md) | What do whole trips cost an edge, and why is half of nginx out of reach so far? |
-| [short-way](short-way.md) | How is a read answered with no task or `HeaderMap`, and what does that save? |
+| ★ [short-way](short-way.md) | How is a read answered with no task or `HeaderMap`, and what does that save? |
 | [long-bursts](long-bursts.md) | When may packets leave in long bursts? |
 | [a-beat-by-distance](a-beat-by-distance.md) | How seldom can a worker wake before a phone notices, and what else was left to save? |
 | [cost-of-waking](cost-of-waking.md) | What does an edge's CPU go on, and why does the cache save little? |
@@ -111,7 +121,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [overload](overload.md) | What does an edge do past its capacity? |
 | [handshake-storms](handshake-storms.md) | What does a worker do when thousands of phones connect at once? |
 | [losing-an-edge-at-peak](losing-an-edge-at-peak.md) | Why do the other edges not tip over, and where do they still? |
-| [spare-time-and-windows](spare-time-and-windows.md) | What does an overloaded worker spend its time on, and where does it still collapse? |
+| ★ [spare-time-and-windows](spare-time-and-windows.md) | What does an overloaded worker spend its time on, and where does it still collapse? |
 | [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
 
 ## The proxy
@@ -144,7 +154,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [framing](framing.md) | What shows a whole body or a clean connection? |
 | [cache-changes](cache-changes.md) | Which fetch may store after a write or a purge? |
 | [resolving-names](resolving-names.md) | Why are backends' names not left to `getaddrinfo`? |
-| [one-way-take-over](one-way-take-over.md) | How does a take-over let open work finish? |
+| ★ [one-way-take-over](one-way-take-over.md) | How does a take-over let open work finish? |
 | [last-word](last-word.md) | How does a browser hear of a write that breaks off? |
 | [real-origins](real-origins.md) | How is an origin cached that sends no `public`, or takes a token in its URLs? |
 | [purge-list](purge-list.md) | How does one purge reach every edge, and one that was away? |
@@ -168,9 +178,10 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [one-reading-of-a-key](one-reading-of-a-key.md) | How do edges and operators come to read a key alike? |
 | [one-ending-of-a-claim](one-ending-of-a-claim.md) | What ends a claim? |
 | [only-a-record-frees](only-a-record-frees.md) | Why does absence from an export free nothing? |
-| [settling](settling.md) | How does a doubt settle with no operator? |
+| ★ [settling](settling.md) | How does a doubt settle with no operator? |
 | [checking-a-backend](checking-a-backend.md) | How is a backend tested against the settling contract? |
 | [freeing-by-attempt](freeing-by-attempt.md) | What in an export frees a key? |
+| [pins](pins.md) | Which user does a handle belong to? |
 | [operators-responses](operators-responses.md) | How is an operator's response encrypted? |
 
 ## The ledger
@@ -179,16 +190,17 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | --- | --- |
 | [ledger-store](ledger-store.md) | How does one set of rules hold on both SQLite and PostgreSQL? |
 | [ledger-shards](ledger-shards.md) | How does a ledger grow and fail in parts, under one stamp? |
-| [ledger-format-2](ledger-format-2.md) | How does a key have one row, whatever the settings? |
+| ★ [ledger-format-2](ledger-format-2.md) | How does a key have one row, whatever the settings? |
 | [ledger-migration](ledger-migration.md) | How are earlier edges shut out, with a pause that does not depend on the ledger's size? |
 | [upgrade-order](upgrade-order.md) | In which order should a fleet take the migration? |
+| [ledger-format-3](ledger-format-3.md) | How does the next migration shut 0.5.0's programs out? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
 | [ledger-shard-cost](ledger-shard-cost.md) | How are shards laid out, do they need gatherers, and what do 100 million keys cost? |
 | [ledger-pace](ledger-pace.md) | When may a batch follow another, and what is the peak? |
 | [ledger-failover](ledger-failover.md) | How did Patroni lose commits, and what prevents it? |
-| [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
+| ★ [ledger-old-disks](ledger-old-disks.md) | What keeps a node with an old disk from leading, and what if commits are lost anyway? |
 | [ledger-early-failover](ledger-early-failover.md) | Must a shard wait 20 s for a lost primary's lease? |
 | [streams-only-from-a-primary](streams-only-from-a-primary.md) | From whom may a standby stream? |
 | [one-shape-of-shard](one-shape-of-shard.md) | Why has a shard exactly three members, and how is it upgraded? |
@@ -211,6 +223,7 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | [many-phones](many-phones.md) | How do 7,500 phones and their edge fit on one machine? |
 | [checking-every-answer](checking-every-answer.md) | How is every header list and payment checked from outside? |
 | [virtual-time](virtual-time.md) | How does the whole system run in virtual time? |
+| ★ [simulation](simulation.md) | How does one seed drive phones, edges and a ledger through faults? |
 | [fault-campaign](fault-campaign.md) | How is a payment stopped at an exact step with no hooks in the product? |
 | [campaign-stranger-who-moves](campaign-stranger-who-moves.md) | Why did the fault campaign fail once, with nothing run twice? |
 | [drill](drill.md) | How is a fleet of 400 edges checked on one machine? |
@@ -235,8 +248,9 @@ Their numbers have gaps, and a few bugs are told only in their design's entry.
 | --- | --- |
 | [light-phones](light-phones.md) | How can 32 cores drive 30,000 phones and their edge? |
 | [one-edge-at-its-target](one-edge-at-its-target.md) | What do 30,000 phones cost one edge, for an hour, and what does a zone's loss cost at peak? |
-| [where-the-time-goes](where-the-time-goes.md) | On 400 machines, what do the edges spend their time on, and why are the last ones last? |
+| ★ [where-the-time-goes](where-the-time-goes.md) | On 400 machines, what do the edges spend their time on, and why are the last ones last? |
 | [studies](studies/README.md) | Where do the tail and the edge's CPU go, and is there a better engine for the ledger? |
+| [studies of 0.5.0](studies/0.5.0/README.md) | What were the floors of cost, overload and the link, and which designs caused the worst bugs? |
 | [baseline](baseline.md) | What are later versions measured against? |
 | [peers](peers.md) | How were the other HTTP/3 stacks tuned for the comparison? |
 | [figures-of-0.1.0](figures-of-0.1.0.md) | What did the first release measure? |
