@@ -8,6 +8,7 @@ from collections import Counter
 from collections.abc import Iterable
 from pathlib import Path
 
+from room import Room
 from schedule import Result, Schedule, Stage, Verdict
 from stages import QUICK, STAGES, environment
 
@@ -53,6 +54,7 @@ def main() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     schedule = Schedule(chosen_stages(), {**environment(), **os.environ}, LOGS)
     LOGS.mkdir(parents=True, exist_ok=True)
+    room = Room()
     results = []
     for result in schedule.results():
         results.append(result)
@@ -60,6 +62,7 @@ def main() -> None:
             lines = LINES_OF_A_PASS if result.verdict == Verdict.PASSED else LINES_OF_A_FAILURE
             show(result, schedule.log(result.stage), lines)
     show_times(results)
+    print(f"\n{room}")
     counts = Counter(result.verdict for result in results)
     print(f"\nstages: {counts[Verdict.PASSED]} passed, {len(results) - counts[Verdict.PASSED]} failed")
     sys.exit(counts[Verdict.PASSED] != len(results))

@@ -79,7 +79,9 @@ STAGES = [
     campaign(4, own_cores=4),
     campaign(1, own_cores=2),
     campaign(2, own_cores=4),
-    Stage("interop", "checks/interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=4),
+    Stage(
+        "interop", "checks/interop/run.sh", ("install", "build-release", "build-released", "build-peers"), own_cores=4
+    ),
     Stage(
         "whole-edge",
         f"cargo nextest run {WORKSPACE} --run-ignored only --no-capture whole_edge_of_7500",

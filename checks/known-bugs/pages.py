@@ -32,7 +32,8 @@ def readme_section(bugs: list[Bug]) -> str:
     else:
         text = "No bug that loses data or gives a wrong answer is known to be open.\n"
     return (
-        text + f"[Known issues](docs/reference/known-issues.md) lists all {len(bugs)} open bugs, with advice and their tests.\n"
+        text
+        + f"[Known issues](docs/reference/known-issues.md) lists all {len(bugs)} open bugs, with advice and their tests.\n"
     )
 
 
@@ -51,4 +52,7 @@ def render(bugs: list[Bug]) -> dict[Path, str]:
     """What each of the two files should hold. The section is the README's last."""
     readme = ROOT / "README.md"
     before, heading, _ = readme.read_text().partition("\n## Known issues\n")
-    return {readme: f"{before}{heading}\n{readme_section(bugs)}", ROOT / "docs/reference/known-issues.md": full_list(bugs)}
+    return {
+        readme: f"{before}{heading}\n{readme_section(bugs)}",
+        ROOT / "docs/reference/known-issues.md": full_list(bugs),
+    }
