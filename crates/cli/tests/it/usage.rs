@@ -27,3 +27,12 @@ async fn a_reader_that_leaves_early_costs_neither_the_page_nor_the_exit_code() {
     assert!(command.arg(stage.file("report.html")).stdout(writer).status().await.unwrap().success());
     assert!(stage.file("report.html").exists());
 }
+
+#[tokio::test]
+async fn help_lists_the_labs_commands_apart() {
+    let (_folder, stage) = stage();
+    let help = text(&stage.command(["--help"]).output().await.unwrap().stdout).to_string();
+    let (product, lab) = help.split_once("The lab, for tests and measurements:").unwrap();
+    assert!(product.contains("\n  edge ") && !product.contains("\n  fleet "), "{help}");
+    assert!(lab.contains("\n  fleet ") && !lab.contains("\n  edge "), "{help}");
+}
