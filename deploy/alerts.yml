@@ -1,4 +1,4 @@
-# Example Prometheus alerts.
+# Example Prometheus alerts. docs/runbooks/alerts.md says what to do for each.
 # The thresholds are starting points: set them from a week of your own traffic.
 
 groups:
@@ -173,7 +173,7 @@ groups:
           summary: "A payment on {{ $labels.route }} succeeded with no larkwire-result, so no edge believes its voids"
           description: >-
             A handler keeps no row of its attempts, and payments with no result stay in doubt. Mend it, resolve its
-            open claims, and run `larkwire ledger voids --allow {{ $labels.route }}` (docs/reference/settling.md).
+            open claims, and run `larkwire ledger voids --allow {{ $labels.route }}` (docs/runbooks/doubts.md).
 
       - alert: LarkwireSettlePathIgnored
         expr: max by (route) (larkwire_settle_path_ignored) == 1

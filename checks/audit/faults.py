@@ -248,7 +248,7 @@ class Faults:
             await self.recovery()
 
     async def restore_shard(self) -> None:
-        """As docs/reference/ledger.md says to restore a dump, while the edges stay up."""
+        """As docs/runbooks/backups.md says to restore a dump, while the edges stay up."""
         system = self.system
         url, dump = self.random.choice(system.ledger), system.folder / "backup.sql"
         url += "&target_session_attrs=read-write"

@@ -27,7 +27,7 @@ def noise(length: int) -> bytes:
 
 @dataclass(frozen=True)
 class Rule:
-    """A difference from nginx that is meant. docs/reference/edge.md states each one."""
+    """A difference from nginx that is meant. docs/reference/edge.md and gateway.md state each one."""
 
     reason: str
     # What the edge's run must show instead.

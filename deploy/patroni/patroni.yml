@@ -3,7 +3,7 @@
 # Give Patroni a folder that holds it and a second file, later in the alphabet, with what is particular to the node:
 # `scope`, `name`, `tags`, `etcd3`, `restapi`, and under `postgresql` the addresses, folders, passwords, TLS files,
 # `pgpass`, `pg_hba` and the parameters `larkwire.members` and `shared_buffers`. Set no `bin_dir`: PATH must hold the
-# programs in bin/, Patroni's Python and PostgreSQL's programs. docs/reference/postgresql.md has an example.
+# programs in bin/, Patroni's Python and PostgreSQL's programs. docs/runbooks/patroni.md has an example.
 scope: larkwire
 
 bootstrap:

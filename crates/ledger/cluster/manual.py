@@ -1,4 +1,4 @@
-"""Sets up three shards by the very text of docs/reference/postgresql.md, and backs each up.
+"""Sets up three shards by the very text of docs/runbooks/patroni.md, and backs each up.
 
 Only addresses, folders and the size of the buffers are changed. Its one argument is an empty folder.
 """
@@ -15,7 +15,7 @@ from commands import START_SECONDS, check_health, down, primary
 from nodes import DEPLOY, ETCD, POSTGRES, REST, USER, Cluster, ClusterError, Member, Node, Settings, Shard, retry
 
 DOCS = DEPLOY.parents[1] / "docs"
-PAGES = (DOCS / "reference/postgresql.md").read_text() + (DOCS / "reference/ledger.md").read_text()
+PAGES = (DOCS / "runbooks/patroni.md").read_text() + (DOCS / "runbooks/backups.md").read_text()
 PASSWORD = "CHANGE"
 
 

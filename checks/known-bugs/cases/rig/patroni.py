@@ -1,4 +1,4 @@
-"""Three machines as docs/reference/postgresql.md prints them, each in a network namespace of its own, with edges and payers.
+"""Three machines as docs/runbooks/patroni.md prints them, each in a network namespace of its own, with edges and payers.
 
 It must run as root in a network namespace that is its own, as run.py gives it. Patroni is taken from $LARKWIRE_PATRONI,
 or else from where crates/ledger/cluster/install.sh puts it. The guard and patroni.yml come from deploy/, unchanged.

@@ -11,11 +11,12 @@ async fn import(desk: &Desk, content: &str, flags: &str) -> Result<String, Strin
 
 #[tokio::test]
 async fn the_manuals_steps_let_new_keys_run_and_no_lost_one() {
-    let manual = include_str!("../../../../docs/reference/ledger.md");
+    let manual = include_str!("../../../../docs/runbooks/backups.md");
     let desk = Desk::with_doubts(&[]).await;
     desk.run("identity --change").await.unwrap();
     desk.write("paid.csv", format!("key\n{A}\n{C}\n"));
-    for command in manual.lines().skip_while(|line| !line.starts_with("larkwire ledger import")).take(2) {
+    let commands = manual.lines().map(str::trim).filter(|line| line.starts_with("larkwire "));
+    for command in commands.skip_while(|line| !line.starts_with("larkwire ledger import")).take(2) {
         assert_eq!(desk.status(B).await, Status::MayBeLost);
         desk.shell(&command.replace("HOST", HOST)).await;
     }

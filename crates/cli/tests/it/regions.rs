@@ -14,7 +14,8 @@ use crate::{ANY_PORT, databases, stage, text};
 /// The commands under a numbered step of the runbook.
 fn step(number: u32) -> String {
     let manual = include_str!("../../../../docs/runbooks/regions.md");
-    let from_step = manual.split(&format!("\n{number}. ")).nth(1).unwrap();
+    let runbook = manual.split("\n## Replace shards that are lost for good\n").nth(1).unwrap();
+    let from_step = runbook.split(&format!("\n{number}. ")).nth(1).unwrap();
     let own = from_step.split(&format!("\n{}. ", number + 1)).next().unwrap();
     own.split("```").nth(1).unwrap().into()
 }

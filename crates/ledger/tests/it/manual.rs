@@ -9,7 +9,7 @@ use crate::support::*;
 
 /// The two blocks of commands under a heading: one backs up, and one restores.
 fn commands(heading: &str) -> [String; 2] {
-    let manual = include_str!("../../../../docs/reference/ledger.md");
+    let manual = include_str!("../../../../docs/runbooks/backups.md");
     let section = manual.split(&format!("\n### {heading}\n\n")).nth(1).unwrap().split("\n#").next().unwrap();
     let blocks = section.split("\n\n").filter(|block| block.starts_with("    ")).map(String::from);
     Vec::from_iter(blocks).try_into().unwrap()
