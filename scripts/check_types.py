@@ -13,7 +13,7 @@ from repository import ROOT, tracked
 
 TEST_FOLDERS = {"tests", "cases"}
 # These import what only their own installs or builds provide.
-IMPORT_THE_ABSENT = ["larkwire_guard", "crates/mobile/timing"]
+IMPORT_THE_ABSENT = ["larkwire_guard", "crates/mobile/timing", "bench/plot"]
 
 
 def is_python(file: Path) -> bool:
