@@ -13,7 +13,7 @@ mod table;
 mod template;
 
 mod config {
-    #[derive(Debug, PartialEq)]
+    #[derive(Clone, Debug, PartialEq)]
     pub struct Hosts(pub String);
 
     impl Hosts {

@@ -10,24 +10,45 @@ pub(crate) fn rewrite(target: &[u8], old_bytes: usize, new: &str) -> Vec<u8> {
     [new.as_bytes(), root.as_bytes(), rest].concat()
 }
 
-/// The path in other forms that a backend may route by. Most paths have none.
-pub(crate) fn other_readings(path: &str) -> Vec<Cow<'_, str>> {
-    let text = |bytes: Vec<u8>| Cow::from(String::from_utf8_lossy(&bytes).into_owned());
-    let mut readings = Vec::from_iter(after_authority(path).map(Cow::from));
-    // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
-    if path.contains(';') {
-        readings.push(without_parameters(path).into());
+/// The path in each other form that a chain of servers may give it, whatever their number and order. Most paths have none.
+/// `None` if there are too many to follow.
+pub(crate) fn other_readings(path: &[u8]) -> Option<Vec<Vec<u8>>> {
+    const MOST_READINGS: usize = 16;
+    let mut readings: Vec<Vec<u8>> = Vec::new();
+    if memchr::memchr3(b'%', b';', b'\\', path).is_none() && after_authority(path).is_none() {
+        return Some(readings);
     }
-    // A gateway before the backend may decode too, and either may be the one that drops them.
-    if path.contains('%') {
-        let unescaped = text(unescape(path.as_bytes()));
-        if unescaped.contains(';') {
-            let decoded = percent_encoding::percent_decode_str(path).decode_utf8_lossy();
-            readings.extend([path, &decoded].map(|it| text(unescape(without_parameters(it).as_bytes()))));
+    let mut next = next_readings(path);
+    for followed in 0..=MOST_READINGS {
+        for reading in next.into_iter().flatten() {
+            if !readings.contains(&reading) {
+                readings.push(reading);
+            }
         }
-        readings.push(unescaped);
+        match readings.get(followed) {
+            Some(reading) => next = next_readings(reading),
+            None => return Some(readings),
+        }
     }
-    readings
+    None
+}
+
+/// What each habit of one server makes of the path, if it changes it.
+fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 5] {
+    let decoded = match percent_encoding::percent_decode(path).into() {
+        Cow::Owned(decoded) => Some(decoded),
+        Cow::Borrowed(_) => None,
+    };
+    let with_slashes = || path.iter().map(|&byte| if byte == b'\\' { b'/' } else { byte }).collect();
+    [
+        decoded,
+        // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
+        path.contains(&b';').then(|| without_parameters(path)),
+        path.contains(&b'\\').then(with_slashes),
+        after_authority(path).map(Vec::from),
+        // A server that passes on what it has decoded lets these end the path at the next one.
+        memchr::memchr3(b'?', b'#', 0, path).map(|end| path[..end].into()),
+    ]
 }
 
 /// Whether `path` is `prefix`, or goes on from it with one of `ends`.
@@ -39,10 +60,11 @@ pub(crate) fn has_prefix(path: &[u8], prefix: &str, ends: &[u8], is_same: fn(&[u
 }
 
 /// A URL parser takes what follows two slashes, of either kind, for a host (WHATWG URL, "relative slash state").
-pub(crate) fn after_authority(path: &str) -> Option<&str> {
-    const SLASHES: [char; 2] = ['/', '\\'];
-    let authority = path.strip_prefix('/')?.strip_prefix(SLASHES)?.trim_start_matches(SLASHES);
-    Some(authority.find(SLASHES).map_or("/", |end| &authority[end..]))
+pub(crate) fn after_authority(path: &[u8]) -> Option<&[u8]> {
+    let is_slash = |byte: &u8| b"/\\".contains(byte);
+    let [b'/', b'/' | b'\\', rest @ ..] = path else { return None };
+    let authority = &rest[rest.iter().take_while(|byte| is_slash(byte)).count()..];
+    Some(authority.iter().position(is_slash).map_or(b"/", |end| &authority[end..]))
 }
 
 /// The path, and what follows each segment of it that names a script (`PATH_INFO` in RFC 3875 section 4.1.5).
@@ -62,19 +84,20 @@ pub(crate) fn without_script(path: &[u8]) -> Option<Vec<u8>> {
     Some([&path[..folder], rest].concat())
 }
 
-fn without_parameters(path: &str) -> String {
-    path.split('/').filter_map(|segment| segment.split(';').next()).collect::<Vec<_>>().join("/")
+fn without_parameters(path: &[u8]) -> Vec<u8> {
+    let segments = path.split(|&byte| byte == b'/');
+    Vec::from_iter(segments.filter_map(|segment| segment.split(|&byte| byte == b';').next())).join(&b'/')
 }
 
 /// `None` if any reading has a dot segment, which a client resolves before sending (RFC 3986 section 5.2.4).
-pub(crate) fn loosest_reading(path: &str) -> Option<Cow<'_, [u8]>> {
+pub(crate) fn loosest_reading(path: &[u8]) -> Option<Cow<'_, [u8]>> {
     // A reading that was decoded can have white space, which no URL has.
     let unusual =
         |pair: &[u8]| matches!(pair, [_, b'%' | b'\\' | b';' | ..=b' ' | 0x7f] | [b'/', b'/' | b'.']);
-    if path.is_ascii() && !path.as_bytes().windows(2).any(unusual) {
-        return Some(path.as_bytes().into());
+    if path.is_ascii() && !path.windows(2).any(unusual) {
+        return Some(path.into());
     }
-    let decoded = Cow::from(percent_encoding::percent_decode_str(path));
+    let decoded = Cow::from(percent_encoding::percent_decode(path));
     let mut loose = Vec::with_capacity(decoded.len());
     for segment in loose_segments(&decoded) {
         match segment {

@@ -340,10 +340,11 @@ impl Source<'_> {
 /// The route that would forward the requests of `inner`, which answers by itself. Its pool is the one that `inner` keeps
 /// them from.
 fn enclosing<'a>(inner: &RouteSettings, file: &'a File) -> Option<&'a Spanned<RouteSettings>> {
+    let path = inner.exact_path.as_deref().unwrap_or(&inner.path);
     let encloses = |outer: &RouteSettings| {
         !outer.steps.answers()
             && outer.takes_host(inner.host.as_ref().map_or("", |host| host.as_str()))
-            && has_prefix(inner.path.as_bytes(), &outer.path, b"/", <[u8]>::eq_ignore_ascii_case)
+            && has_prefix(path.as_bytes(), &outer.path, b"/", <[u8]>::eq_ignore_ascii_case)
     };
     let outers = file.route.iter().filter(|outer| encloses(outer.as_ref()));
     outers.max_by_key(|outer| (outer.as_ref().host_rank(), outer.as_ref().path.len()))

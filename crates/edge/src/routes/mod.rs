@@ -178,7 +178,8 @@ fn table_of(config: &Config) -> Table {
         let rules = &route.settings;
         let action = match (&rules.steps.respond, &rules.steps.rewrite_prefix) {
             (Some(answer), _) if answer.is_error() => Action::Close,
-            _ if rules.steps.answers() => Action::Answer,
+            (Some(_), _) => Action::Answer,
+            _ if rules.steps.files.is_some() => Action::Files,
             (_, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
             (_, None) => Action::Forward,
         };

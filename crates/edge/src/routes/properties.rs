@@ -1,5 +1,7 @@
 //! What must hold of every choice, whatever a backend makes of the path. The fuzzer's `route_table` runs the same check.
 
+use std::collections::BTreeSet;
+
 use super::table::{Action, Entry, Table};
 use crate::config::Hosts;
 use crate::paths::rewrite;
@@ -8,14 +10,15 @@ const PREFIXES: [&str; 8] = ["", "/a", "/b", "/a/b", "/b/a", "/a/b/c", "/c", "/b
 const HOSTS: [Option<&str>; 4] = [None, None, Some("one.test"), Some("*.test")];
 const SETTLE_PATH: &str = "/b/settle";
 /// What the highest bytes of a path stand for.
-const WORDS: [&str; 27] = [
+const WORDS: [&str; 31] = [
     "/a", "/b", "/c", "/a", "/b", "/c", "/", "/settle", "/..", "..", ".", "%2e", "%2E%2e", "%2f", "%252f",
-    "%252e", "\\", "%5c", ";x", "%3b", ";", "/%61", "/B", "%20", "%00", ".json", "/i.php",
+    "%252e", "\\", "%5c", ";x", "%3b", ";", "/%61", "/B", "%20", "%00", ".json", "/i.php", "%253b",
+    "%25252f", "/%252561", "%3f",
 ];
 
-/// One way of reading a path. Each bit turns a habit on.
+/// One way in which a chain of servers reads a path. Each bit turns a habit on.
 #[derive(Clone, Copy)]
-struct Backend(u8);
+struct Backend(u16);
 
 impl Backend {
     fn read(self, path: &[u8]) -> Vec<Vec<u8>> {
@@ -25,15 +28,19 @@ impl Backend {
                 path.split(|&byte| byte == b'/').filter_map(|it| it.split(|&byte| byte == b';').next());
             Vec::from_iter(segments).join(&b'/')
         };
-        let mut path = if has(0) { without_parameters(path) } else { path.to_vec() };
-        if has(1) {
-            path = percent_encoding::percent_decode(&path).collect();
-        }
-        if has(6) && !has(0) {
-            path = without_parameters(&path);
-        }
-        if has(2) {
-            path = percent_encoding::percent_decode(&path).collect();
+        let decodings = self.0 & 3;
+        let drops_parameters_after = self.0 >> 6 & 3;
+        let mut path = path.to_vec();
+        for decoded in 0..=decodings {
+            if decoded > 0 {
+                path = percent_encoding::percent_decode(&path).collect();
+            }
+            if has(2) && decoded == drops_parameters_after {
+                path = without_parameters(&path);
+            }
+            if has(8) {
+                path.truncate(path.iter().position(|&byte| byte == b'?').unwrap_or(path.len()));
+            }
         }
         if has(3) {
             path.make_ascii_lowercase();
@@ -97,7 +104,7 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
     let prefix = match &route.action {
         Action::Rewrite(prefix) => prefix,
         Action::Forward if !path.starts_with("//") && !path.starts_with("/\\") => &route.path,
-        Action::Forward | Action::Answer | Action::Close => return false,
+        Action::Forward | Action::Answer | Action::Files | Action::Close => return false,
     };
 
     let sent = rewrite(path.as_bytes(), route.path.len(), prefix);
@@ -110,8 +117,7 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
     let in_pool = || routes.iter().filter(|other| other.pools == route.pools);
     let on_host = || in_pool().filter(|other| other.host.as_ref().is_none_or(|hosts| hosts.matches(host)));
     let rank = |other: &&Entry| (other.host.as_ref().map_or(0, Hosts::rank), other.path.len());
-    for backend in (0..128).map(Backend) {
-        let meant = backend.read(&sent);
+    for meant in BTreeSet::from_iter((0..512).map(|habits| Backend(habits).read(&sent))) {
         assert!(is_under(&meant, prefix), "it left its prefix: {}", story());
         let settles = in_pool().any(|other| other.settle_prefix.is_some());
         assert!(!(settles && is_under(&meant, SETTLE_PATH)), "it can settle: {}", story());
@@ -126,6 +132,26 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
             covering().filter(|it| matches!(it.action, Action::Forward | Action::Close)).max_by_key(rank);
         let is_closed = decider.is_some_and(|it| it.action == Action::Close && it.path.len() > prefix.len());
         assert!(!is_closed, "its path is closed: {}", story());
+        for closed in on_host().filter(|it| it.action == Action::Close && !it.path.is_empty()) {
+            let around = routes.iter().filter(|it| {
+                matches!(it.action, Action::Forward | Action::Rewrite(_))
+                    && it
+                        .host
+                        .as_ref()
+                        .is_none_or(|own| closed.host.as_ref().is_some_and(|it| own.matches(it)))
+                    && is_under(&Backend(0).read(closed.path.as_bytes()), &it.path)
+            });
+            if let Some(outer @ Entry { action: Action::Rewrite(new), .. }) = around.max_by_key(rank) {
+                let behind = format!("{new}{}", &closed.path[outer.path.len()..]);
+                let is_opened = owner.is_some_and(|owner| rank(&owner) > (rank(&closed).0, behind.len()));
+                let is_closed = outer.pools == route.pools && behind.len() > prefix.len() && !is_opened;
+                assert!(
+                    !(is_closed && is_under(&meant, &behind)),
+                    "it is closed under a rewrite: {}",
+                    story()
+                );
+            }
+        }
     }
     route.action != Action::Forward
 }

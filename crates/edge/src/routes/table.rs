@@ -13,8 +13,9 @@
 //!
 //! A route that rewrites its prefix is a second way to a path. So the path that a backend gets must also be admitted by
 //! the routes that own it in the same pool: the one that would forward it unchanged, and those that rewrite to a part of it.
+//!
+//! A route that answers with an error closes its path, and the path that the route around it would have rewritten that to.
 
-use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -37,9 +38,13 @@ pub(crate) struct Table {
     /// The same for those that rewrite.
     rewriting: Vec<usize>,
     has_closed: bool,
+    /// The exact paths that are closed, with no slash at their end.
+    closed_exactly: Vec<Entry>,
+    /// The closed paths that lie under a rewriting route, as its backends would get them.
+    closed_behind: Vec<Entry>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Entry {
     pub(crate) id: usize,
     pub(crate) host: Option<Hosts>,
@@ -54,12 +59,13 @@ pub(crate) struct Entry {
     pub(crate) has_users: bool,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Action {
     Forward,
     /// Forwards with this prefix in place of its own.
     Rewrite(String),
     Answer,
+    Files,
     /// Answers with an error, which keeps requests from that path.
     Close,
 }
@@ -89,7 +95,10 @@ impl Table {
         let mut entries = Vec::from_iter(entries);
         entries.sort_by_key(|entry| Reverse((entry.host_rank(), entry.path.len())));
         let (exact, by_prefix): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.is_exact);
-        Self {
+        let closed_exactly = exact.iter().filter(|entry| entry.action == Action::Close);
+        let mut table = Self {
+            closed_exactly: closed_exactly.map(|entry| entry.at(entry.path.as_bytes())).collect(),
+            closed_behind: Vec::new(),
             settling: (0..by_prefix.len()).filter(|&at| by_prefix[at].settle_prefix.is_some()).collect(),
             rewriting: (0..by_prefix.len())
                 .filter(|&at| matches!(by_prefix[at].action, Action::Rewrite(_)))
@@ -97,20 +106,40 @@ impl Table {
             has_closed: by_prefix.iter().any(|entry| entry.action == Action::Close),
             by_prefix,
             exact,
+        };
+        let all = table.by_prefix.iter().chain(&table.closed_exactly);
+        table.closed_behind = all.filter_map(|entry| table.closed_behind_a_rewrite(entry)).collect();
+        table
+    }
+
+    /// What `entry` closes at the backends of the route around it, if that one rewrites.
+    fn closed_behind_a_rewrite(&self, entry: &Entry) -> Option<Entry> {
+        let catches_all = entry.path.is_empty() && !entry.is_exact;
+        if entry.action != Action::Close || catches_all {
+            return None;
         }
+        let host = entry.host.as_ref().map_or("", |host| host.as_str());
+        let outer = self.longest(host, entry.path.as_bytes(), b"/", Entry::forwards)?;
+        let Action::Rewrite(prefix) = &outer.action else { return None };
+        let path = rewrite(entry.path.as_bytes(), outer.path.len(), prefix);
+        outer.shares_pool_with(entry).then(|| Entry { pools: outer.pools.clone(), ..entry.at(&path) })
     }
 
     /// The longest prefix among the routes of this host, or else of the narrowest wildcard that has one, or else of no host.
     pub(crate) fn choose(&self, host: &str, path: &str, is_write: bool) -> Result<Choice, Fault> {
-        let readings = other_readings(path);
+        let path = path.as_bytes();
+        let readings = other_readings(path).ok_or(Fault::BadPath)?;
         let found = self.only_route(host, path, &readings, |_| true);
-        if let Some(exact) = self.exact.iter().find(|entry| entry.path == path && entry.takes_host(host))
+        if let Some(exact) = self.exact.iter().find(|it| it.path.as_bytes() == path && it.takes_host(host))
             && !matches!(found, Ok(Some(route)) if route.host_rank() > exact.host_rank())
         {
             return Ok(Choice { route: exact.id, ..Choice::default() });
         }
         let route = found?.ok_or(Fault::NoRoute)?;
         let mut choice = Choice { route: route.id, ..Choice::default() };
+        if route.action == Action::Files {
+            self.check_file_is_open(route, host, path)?;
+        }
         if !route.forwards() {
             return Ok(choice);
         }
@@ -119,8 +148,10 @@ impl Table {
         let mut guards = Vec::new();
         let mut owners = Vec::new();
         for_each_meaning(readings.iter().map(|it| &**it).chain([path]), |meant| {
+            self.check_exact_spelling(route, host, meant)?;
             if route.action == Action::Forward {
                 self.check_settling(route, meant)?;
+                self.check_open_at_backend(route, &route.path, host, meant)?;
                 add_others(&mut owners, route, self.rewriting_to_parts(route, &route.path, host, meant));
             }
             for ends in ENDS {
@@ -152,18 +183,18 @@ impl Table {
     }
 
     /// The routes that own `path` once `route` has given it `prefix`.
-    fn owners(&self, route: &Entry, prefix: &str, host: &str, path: &str) -> Result<Vec<&Entry>, Fault> {
-        let path = rewrite(path.as_bytes(), route.path.len(), prefix);
-        let path = str::from_utf8(&path).expect("text was cut before a slash");
+    fn owners(&self, route: &Entry, prefix: &str, host: &str, path: &[u8]) -> Result<Vec<&Entry>, Fault> {
+        let path = &rewrite(path, route.path.len(), prefix)[..];
         if after_authority(path).is_some() {
             return Err(Fault::BadPath);
         }
         let is_direct = |other: &Entry| other.action == Action::Forward && other.shares_pool_with(route);
-        let readings = other_readings(path);
+        let readings = other_readings(path).ok_or(Fault::BadPath)?;
         self.only_route(host, path, &readings, is_direct)?;
         let mut owners = Vec::new();
         for_each_meaning(readings.iter().map(|it| &**it).chain([path]), |meant| {
             self.check_settling(route, meant)?;
+            self.check_open_at_backend(route, prefix, host, meant)?;
             for ends in ENDS {
                 self.check_open(route, prefix, host, meant, ends)?;
                 add_others(&mut owners, route, self.longest(host, meant, ends, is_direct));
@@ -227,18 +258,69 @@ impl Table {
         if owners.iter().any(closes) { Err(Fault::ClosedPath) } else { Ok(()) }
     }
 
+    /// Fails if the client's `path` is another spelling of an exact path that is closed.
+    fn check_exact_spelling(&self, route: &Entry, host: &str, path: &[u8]) -> Result<(), Fault> {
+        let closes = |closed: &Entry| {
+            closed.may_be_meant_by(path)
+                && closed.comes_before(route, host)
+                && closed.path.len() >= route.path.len()
+                && closed.shares_pool_with(route)
+        };
+        if self.closed_exactly.iter().any(closes) { Err(Fault::ClosedPath) } else { Ok(()) }
+    }
+
+    /// As [`Self::check_open`], for the closed paths that are no route's prefix. A backend gets `path`.
+    fn check_open_at_backend(
+        &self,
+        route: &Entry,
+        prefix: &str,
+        host: &str,
+        path: &[u8],
+    ) -> Result<(), Fault> {
+        for closed in self.closed_exactly.iter().chain(&self.closed_behind) {
+            let applies = closed.path.len() > prefix.len()
+                && closed.may_be_meant_by(path)
+                && closed.shares_pool_with(route)
+                && (closed.takes_host(host) || closed.is_for_some_hosts_of(route));
+            let opens = |other: &Entry| {
+                other.action == Action::Forward
+                    && other.shares_pool_with(route)
+                    && (other.host_rank(), other.path.len()) > (closed.host_rank(), closed.path.len())
+            };
+            if applies && self.longest(host, path, b"/", opens).is_none() {
+                return Err(Fault::ClosedPath);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if `path` names a file that is closed. The edge decodes it once, and a folder stands for its index.
+    fn check_file_is_open(&self, route: &Entry, host: &str, path: &[u8]) -> Result<(), Fault> {
+        let name = loosest_reading(path).ok_or(Fault::BadPath)?;
+        let name = without_final_slash(&name);
+        let is_named = |closed: &Entry| {
+            matches!(closed.path.as_bytes().strip_prefix(name), Some(b"" | b"/index.html"))
+                && closed.action == Action::Close
+                && closed.comes_before(route, host)
+                && (closed.is_exact || closed.path.len() > route.path.len())
+        };
+        let is_closed = self.closed_exactly.iter().chain(&self.by_prefix).any(is_named);
+        if is_closed { Err(Fault::ClosedPath) } else { Ok(()) }
+    }
+
     /// The route of `path`, among those that count. It fails unless all readings agree on that.
     fn only_route(
         &self,
         host: &str,
-        path: &str,
-        readings: &[Cow<'_, str>],
+        path: &[u8],
+        readings: &[Vec<u8>],
         counts: impl Fn(&Entry) -> bool,
     ) -> Result<Option<&Entry>, Fault> {
-        let find_loosely =
-            |path: &str| Ok(self.longest(host, &loosest_reading(path).ok_or(Fault::BadPath)?, b"/", &counts));
+        let find_loosely = |path: &[u8]| {
+            Ok(self.longest(host, &loosest_reading(path).ok_or(Fault::BadPath)?, b"/", &counts))
+        };
         let route = find_loosely(path)?;
-        if route.is_some_and(|route| !has_prefix(path.as_bytes(), &route.path, b"/", <[u8]>::eq)) {
+        if route.is_some_and(|route| !has_prefix(path, &route.path, b"/", <[u8]>::eq)) {
             return Err(Fault::BadPath);
         }
         for reading in readings {
@@ -287,6 +369,22 @@ impl Table {
 }
 
 impl Entry {
+    /// The same route at another plain path.
+    fn at(&self, path: &[u8]) -> Self {
+        Self { path: String::from_utf8_lossy(without_final_slash(path)).into(), ..self.clone() }
+    }
+
+    /// Whether a backend may take `path` for this one's, once it has dropped a format or a final slash.
+    fn may_be_meant_by(&self, path: &[u8]) -> bool {
+        let path = without_final_slash(path);
+        self.covers(path, ENDS[0]) && !(self.is_exact && path[self.path.len()..].contains(&b'/'))
+    }
+
+    /// Whether it would take its own path from `route` on this host.
+    fn comes_before(&self, route: &Self, host: &str) -> bool {
+        self.takes_host(host) && self.host_rank() >= route.host_rank()
+    }
+
     fn forwards(&self) -> bool {
         matches!(self.action, Action::Forward | Action::Rewrite(_))
     }
@@ -319,7 +417,7 @@ impl Entry {
 
 /// Calls `visit` with each path that a backend may take one of these `readings` for.
 fn for_each_meaning<'a>(
-    readings: impl Iterator<Item = &'a str>,
+    readings: impl Iterator<Item = &'a [u8]>,
     mut visit: impl FnMut(&[u8]) -> Result<(), Fault>,
 ) -> Result<(), Fault> {
     for reading in readings {
@@ -328,6 +426,10 @@ fn for_each_meaning<'a>(
         after_scripts(&loose).chain(in_folder.as_deref()).try_for_each(&mut visit)?;
     }
     Ok(())
+}
+
+fn without_final_slash(path: &[u8]) -> &[u8] {
+    path.strip_suffix(b"/").unwrap_or(path)
 }
 
 fn add_others<'a>(list: &mut Vec<&'a Entry>, route: &Entry, found: impl IntoIterator<Item = &'a Entry>) {

@@ -166,6 +166,28 @@ async fn a_path_that_is_another_routes_once_it_is_decoded_twice_is_refused() {
 }
 
 #[tokio::test]
+async fn a_path_that_any_chain_of_servers_may_read_as_another_routes_is_refused() {
+    let (site, _) = site(&route("", "/pay", KEYED)).await;
+    for path in [
+        // Decoded two or three times, stripped of its parameters, and decoded again.
+        "/%253ba%25252fb/%252570ay",
+        "/%25253ba%2525252fb/%25252570ay",
+        "/;a%252fb\\%2570ay",
+        // Decoded, and then parsed as a URL.
+        "/pay%3Fa",
+        "/pay%2523a",
+        "/%2Fhost/pay",
+        // It has too many readings to follow.
+        &format!("/t/%{}61", "25".repeat(40)),
+    ] {
+        assert_eq!(status(&site, "POST", path, &[]).await, 400, "{path}");
+    }
+    for path in ["/t;v=1/https%253A%252F%252Fa.test%252Fpay%253Fa%253Bb", "/t/why%3F", "/t/%25252525252561"] {
+        assert_eq!(status(&site, "POST", path, &[]).await, 200, "{path}");
+    }
+}
+
+#[tokio::test]
 async fn the_challenge_for_a_token_has_the_parameter_that_its_scheme_demands() {
     let (site, _) = site(SIGNED_IN).await;
     assert_eq!(site.ask(get("/t")).await.headers["www-authenticate"], r#"Bearer realm="larkwire""#);

@@ -300,6 +300,83 @@ async fn the_path_that_a_guarded_route_rewrites_to_is_guarded_until_it_has_a_rou
 }
 
 #[tokio::test]
+async fn a_path_that_is_closed_under_a_rewrite_is_closed_by_every_way_to_it() {
+    let rules = "[[route]]\npath = '/api'\nrewrite_prefix = '/v2'\n\
+        [[route]]\npath = '/api/internal'\nrespond = { status = 404 }\n\
+        [[route]]\nexact_path = '/api/stats'\nrespond = { status = 404 }\n\
+        [[route]]\npath = '/mobile'\nrewrite_prefix = '/v2'\n\
+        [[route]]\npath = '/v2/internal/docs'\n\
+        [[route]]\npath = '/staff'\nrewrite_prefix = '/v2/internal'";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    backend.always("");
+    for path in ["/v2/internal", "/v2/Internal/a", "/mobile/%69nternal.json", "/v2/stats", "/mobile/stats/"] {
+        assert_eq!(reason(&site.ask(get(path)).await), (403, "closed_path"), "{path}");
+    }
+    for path in ["/v2/a", "/internal", "/v2/stats/a", "/mobile/internal/docs", "/staff/a", "/api/v2/internal"]
+    {
+        assert_eq!(site.ask(get(path)).await.status, 200, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn an_exact_path_that_is_closed_is_closed_in_every_spelling() {
+    let (mut backend, mut other) = (Mock::start(), Mock::start());
+    let site = Site::start(&format!(
+        "[pool.a]\nbackends = ['{}']\n[pool.b]\nbackends = ['{}']\n\
+         [[route]]\npool = 'a'\n\
+         [[route]]\npath = '/b'\npool = 'b'\n\
+         [[route]]\npath = '/open'\npool = 'a'\nrewrite_prefix = '/'\n\
+         [[route]]\npath = '/stats'\npool = 'a'\nrewrite_prefix = '/metrics'\n\
+         [[route]]\nexact_path = '/'\nrespond = {{ status = 404 }}\n\
+         [[route]]\nexact_path = '/metrics'\nrespond = {{ status = 404 }}\n\
+         [[route]]\nexact_path = '/b/metrics'\nrespond = {{ status = 404 }}\n",
+        backend.url, other.url
+    ))
+    .await;
+    backend.always("");
+    other.always("");
+    for path in [
+        "/%6detrics",
+        "//metrics",
+        "/Metrics/",
+        "/metrics;a",
+        "/metrics.json",
+        "/index.php/metrics",
+        "/open/metrics",
+        "/b/%256detrics",
+        "/%2f",
+    ] {
+        assert_eq!(reason(&site.ask(get(path)).await), (403, "closed_path"), "{path}");
+    }
+    for path in ["/metrics/a", "/metrics.d/a", "/metricsa", "/.well-known", "/open", "/stats", "/b"] {
+        assert_eq!(site.ask(get(path)).await.status, 200, "{path}");
+    }
+}
+
+#[tokio::test]
+async fn a_file_that_is_closed_is_closed_by_each_of_its_names() {
+    let public = folder();
+    for name in ["secret.txt", "secret.txt.sig", "a/index.html", "b/index.html", "c/index.html"] {
+        let path = public.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, name).unwrap();
+    }
+    let rules = format!(
+        "[[route]]\npath = '/f'\nfiles = '{}'\n\
+         [[route]]\nexact_path = '/f/secret.txt'\nrespond = {{ status = 404 }}\n\
+         [[route]]\nexact_path = '/f/a/index.html'\nrespond = {{ status = 404 }}\n\
+         [[route]]\npath = '/f/b/index.html'\nrespond = {{ status = 404 }}",
+        public.path().display()
+    );
+    let (site, _backend) = Site::with_mock(&rules).await;
+    for path in ["/f/%73ecret.txt", "/f/a", "/f/%61/", "/f/a%2findex.html", "/f/b/"] {
+        assert_eq!(reason(&site.ask(get(path)).await), (403, "closed_path"), "{path}");
+    }
+    assert_eq!(site.ask(get("/f/secret.txt.sig")).await.body, "secret.txt.sig");
+    assert_eq!(site.ask(get("/f/c")).await.body, "c/index.html");
+}
+
+#[tokio::test]
 async fn a_payments_retry_matches_whatever_has_become_of_the_steps() {
     let steps = |n: u8| {
         format!(
