@@ -135,7 +135,11 @@ pub(super) fn job(
     }
     // No store has been asked. The route's steps run in this order for every job and protocol, and those on a response
     // in `Visit::finish`.
-    let kind = Kind::of(&head, content, keyed);
+    let kind = match Kind::of(&head, content, keyed) {
+        // With no `cors` it would get the route's own answer, which the guards are there to keep from strangers.
+        Kind::Preflight if route.rules.steps.answers() && route.rules.steps.cors.is_none() => Kind::Plain,
+        kind => kind,
+    };
     let claims = admission::admit(&route.gates, &mut head, kind, arrival)?;
     let steps = route.steps.as_deref();
     if kind == Kind::Preflight

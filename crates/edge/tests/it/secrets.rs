@@ -109,3 +109,17 @@ fn a_bad_file_is_refused_without_its_secrets() {
         assert!(error.contains("line 11") && error.contains(cause) && !error.contains("secret"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn a_preflight_gets_no_answer_that_a_guard_keeps_from_strangers() {
+    let asks = [("origin", "https://a.test"), ("access-control-request-method", "GET")];
+    let answer = "respond = { status = 302, body = 'secret', headers = { location = '/secret' } }";
+    for (guard, file) in [("api_keys = { file = 'list' }", "one"), ("passwords = 'list'", "ann:{PLAIN}one")] {
+        for (cors, status) in [("", 401), ("cors = { origins = ['*'] }", 204)] {
+            let (site, _backend) = site(file, &format!("{guard}\n{answer}\n{cors}")).await;
+            let answer = site.ask(request("OPTIONS", "/in", &asks, ())).await;
+            assert_eq!(answer.status, status, "{guard} {cors}");
+            assert!(answer.body != "secret" && !answer.headers.contains_key("location"));
+        }
+    }
+}
