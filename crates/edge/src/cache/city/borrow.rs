@@ -219,3 +219,37 @@ impl Destination for Toward<'_> {
         self.route.share(head)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use larkwire_h3::Field;
+
+    use super::*;
+    use crate::cache::record::Record;
+
+    #[tokio::test]
+    async fn loans_fill_a_room_of_their_own_until_their_last_reader_has_them() {
+        const BUDGET: usize = 16 << 20;
+        let cache = Cache::new(BUDGET, 1);
+        let tile = vec![7; cache.store.most_body_bytes()];
+        let fields = vec![(&Field::new("cache-control", "public, max-age=60")).into()];
+        let record = Record { status: 200, fields, body_bytes: tile.len() as u32, ..Record::default() };
+        let loan = Bytes::from([&Loan { record, took_us: 0, packed_bytes: 0 }.write(), &tile[..]].concat());
+        let borrow = async || {
+            let Ok(bytes) = cache.read(loan.clone().into()).await else { panic!("all of it has come") };
+            Some(cache.entry_in(bytes?.as_ref(), None, Instant::now())?.body().clone())
+        };
+
+        let mut readers = Vec::new();
+        while let Some(body) = borrow().await {
+            readers.push(body);
+            assert!(readers.len() * tile.len() <= cache.city.room.budget(), "loans have outgrown their room");
+        }
+        assert!(readers.len() * tile.len() > BUDGET);
+        assert_eq!(cache.store.room().used(), 0);
+
+        readers.clear();
+        assert_eq!(cache.city.room.used(), 0);
+        assert!(borrow().await.is_some_and(|body| body == tile));
+    }
+}
