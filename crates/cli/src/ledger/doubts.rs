@@ -358,7 +358,9 @@ fn claim_text(claim: &Unsettled) -> String {
 fn state_words(state: State) -> (&'static str, &'static str) {
     match state {
         State::Running => ("running", "still running"),
-        State::Abandoned => ("abandoned", "in doubt: the backend gave no answer"),
+        State::Abandoned => {
+            ("abandoned", "in doubt: the backend gave no answer, or an error that may be a proxy's")
+        }
         State::EdgeSilent => {
             ("edge-silent", "in doubt: that edge is silent, and may yet send it unless it is dead")
         }

@@ -9,7 +9,7 @@ use larkwire_ledger::operator::{Resolution, Unsettled};
 use larkwire_ledger::{AttemptId, Response};
 
 use super::doubts::{is_spelling, printable};
-use super::records::{Record, Says};
+use super::records::{Record, Says, meanings_of_user};
 
 const BOTH: &str =
     "its records say both that it ran and that it did not; look it up by hand and use `resolve`";
@@ -140,7 +140,10 @@ impl Evidence {
 
 fn scope(record: &Record, claim: &Unsettled) -> Scope {
     let user = match (&record.user, claim.key.user()) {
-        (Some(named), Some(user)) if !is_spelling(named, user) => Scope::Other,
+        (Some(named), Some(user)) if is_spelling(named, user) => Scope::Same,
+        // Another user may have that very name.
+        (Some(named), Some(user)) if meanings_of_user(named).iter().any(|it| it == user) => Scope::Unnamed,
+        (Some(_), Some(_)) => Scope::Other,
         (None, Some(_)) => Scope::Unnamed,
         // In format 1, a route's users had keys of their own on any host.
         (Some(_), None) if claim.is_old => Scope::Unnamed,

@@ -4,9 +4,10 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use larkwire_ledger::operator::Resolution;
 use larkwire_ledger::{AttemptId, Key, Response};
+use percent_encoding::percent_decode;
 use serde::de::IgnoredAny;
 
-use super::doubts::{host_name, parse_header, ran_with};
+use super::doubts::{host_name, parse_header, ran_with, readings};
 use super::export::{Field, KEY_COLUMNS, Row, utf8};
 
 /// These ask for the request to be sent again (RFC 9110 section 15, RFC 6585, RFC 8470). None is a payment's result.
@@ -51,8 +52,8 @@ impl Record {
             (_, Some(status)) if ASKS_AGAIN.contains(&status) => Says::TurnedAway,
             (_, status) => Says::Ran(outcome(row, status.unwrap_or(200))?),
         };
-        let host = row.text("host")?.or(host).map(host_name);
-        Ok(Self { key, attempt, host, user: row.word("user")?.map(Vec::from), says })
+        let host = row.host()?.or(host).map(host_name);
+        Ok(Self { key, attempt, host, user: row.identifier("user")?.map(Vec::from), says })
     }
 }
 
@@ -78,7 +79,7 @@ pub(super) fn key(row: &Row<'_>) -> Result<Option<Vec<u8>>> {
             );
             Some(source.as_bytes())
         }
-        _ => row.word(name)?,
+        _ => row.identifier(name)?,
     };
     let Some(key) = key.map(Key::bare_text) else { return Ok(None) };
     let text = String::from_utf8_lossy(&key);
@@ -92,6 +93,15 @@ pub(super) fn key(row: &Row<'_>) -> Result<Option<Vec<u8>>> {
     );
     ensure!(key.len() <= Key::MAX_BYTES, "its key is over {} bytes", Key::MAX_BYTES);
     Ok(Some(key))
+}
+
+/// Whom a record's `user` may name: that very text, or the one that a database's escapes or an edge's percent-encoding have
+/// turned into it. An edge tells backends each user in that encoding.
+pub(super) fn meanings_of_user(user: &[u8]) -> Vec<Vec<u8>> {
+    let mut meanings = readings(user);
+    meanings.push(percent_decode(user).collect());
+    meanings.dedup();
+    meanings
 }
 
 fn outcome(row: &Row<'_>, status: u16) -> Result<Resolution> {

@@ -103,6 +103,33 @@ async fn a_record_with_another_host_keeps_its_key_in_doubt() {
 }
 
 #[tokio::test]
+async fn a_null_or_a_stray_mark_hides_no_record_that_says_a_key_ran() {
+    let desk = Desk::with_doubts(&[A]).await;
+    let failure = format!("key,host,ran,attempt\n{A},{HOST},f,{}\n", desk.shown(A, "attempt").await);
+    for (success, cause) in [
+        (format!("{A},NULL"), "not whose it was"),
+        (format!("\u{feff}{A},{HOST}"), "U+FEFF"),
+        (format!("'{A}',{HOST}"), "quotation mark"),
+    ] {
+        desk.refuses(&format!("{failure}{success},t,\n"), "", cause).await;
+        assert_eq!(desk.status(A).await, Status::InDoubt, "{success}");
+    }
+}
+
+#[tokio::test]
+async fn a_user_as_an_edge_spells_it_hides_no_record_that_says_a_key_ran() {
+    let desk = Desk::with_doubts(&[]).await;
+    let key = of_user("Zoë Doe", "17");
+    desk.doubt(&key).await;
+    let failure = format!("key,user,ran,attempt\n17,,f,{}\n", desk.shown("17", "attempt").await);
+    for user in ["Zo%C3%AB%20Doe", "NULL"] {
+        let export = format!("{failure}17,{user},t,\n");
+        desk.refuses(&export, &format!("--host {USERS_HOST}"), "not whose it was").await;
+        assert_eq!(desk.ledger.status(&key).await, Ok(Status::InDoubt), "{user}");
+    }
+}
+
+#[tokio::test]
 async fn json_is_taken_as_it_is_written() {
     let (number, body) = ("2027010705210012345678", r#"{"receipt":123456789012345678901234,"fee":0.10}"#);
     let desk = Desk::with_doubts(&[number]).await;

@@ -30,13 +30,17 @@ async fn lists_csv_and_json_give_the_same_keys() {
         (A.to_owned(), AT_HOST),
         (format!("\u{feff}\r\n \"{A}\" \r\n\r\n"), AT_HOST),
         (format!("Idempotency-Key;Amount, EUR;Host\r\n{A};7,40;Rides.Example:443\r\n;;\r\n"), ""),
+        (format!("key\thost\tuser\n{A}\tNULL\tNULL\n"), AT_HOST),
         (format!("ran\tkey\nt\t{A}\nf\t{B}"), AT_HOST),
         (format!("{{\"key\":\"{A}\",\"host\":\"{HOST}\",\"user\":\"ann\"}}"), "--host food.example"),
     ] {
         let desk = Desk::with_doubts(&[]).await;
         import(&desk, &content, &format!("{flags} --dry-run")).await.unwrap();
         assert_eq!(desk.status(A).await, Status::Absent);
-        assert_eq!(import(&desk, &content, flags).await.unwrap(), "Keys that were imported: 1.\n");
+        assert_eq!(
+            import(&desk, &content, flags).await.unwrap(),
+            format!("Keys that were imported: 1 (1 of {HOST}).\n")
+        );
         assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Absent], "{content}");
     }
 }
@@ -55,6 +59,22 @@ async fn a_key_of_a_per_user_host_stays_used_only_for_its_user() {
 }
 
 #[tokio::test]
+async fn a_user_with_an_odd_name_can_be_imported() {
+    let desk = Desk::with_doubts(&[]).await;
+    for (content, user) in [
+        (r#"{"key": "17", "user": "'ann\u00a0"}"#, "'ann\u{a0}"),
+        ("key,user\n17,\"Nan\"\n", "Nan"),
+        ("key,user\n17,Ren%C3%A9%20Doe\n", "René Doe"),
+        ("key,user\n17,50%25\n", "50%25"),
+        ("key,user\n17,Zoë O'Neil\n", "Zoë O'Neil"),
+        ("key\tuser\n17\tstaff\\\\ann\n", r"staff\ann"),
+    ] {
+        import(&desk, content, &format!("--host {USERS_HOST}")).await.unwrap();
+        assert_eq!(desk.ledger.status(&of_user(user, "17")).await, Ok(Status::Forgotten), "{content}");
+    }
+}
+
+#[tokio::test]
 async fn a_file_with_a_bad_line_changes_nothing() {
     let desk = Desk::with_doubts(&[]).await;
     for (content, flags, cause) in [
@@ -69,6 +89,20 @@ async fn a_file_with_a_bad_line_changes_nothing() {
         ),
         (format!("key,user\n{A},ann\n,bob\n"), AT_HOST, "line 3: it has no `key`"),
         (format!("key\n{A}\n2.02701E+21\n"), AT_HOST, "rounded"),
+        (
+            format!("\u{feff}{A}\n\u{feff}{B}\n"),
+            AT_HOST,
+            "line 2: its `key` has the invisible character U+FEFF",
+        ),
+        (format!("{A}\u{a0}\n"), AT_HOST, "U+00A0"),
+        (format!("key,user\n{A},\u{200b}ann\n"), AT_HOST, "its `user` has the invisible character U+200B"),
+        (format!("'{A}'\n"), AT_HOST, "quotation mark"),
+        (format!("b'{A}'\n"), AT_HOST, "quotation mark"),
+        (format!("=\"{A}\"\n"), AT_HOST, "quotation mark"),
+        (format!("key,host\n{A},'{HOST}'\n"), "", "quotation mark"),
+        (format!("key\tuser\n{A}\t\"ann\"\n"), AT_HOST, "quotation mark"),
+        (format!("key\thost\n{A}\tNULL\n"), "", "it has no `host`"),
+        (format!("key\thost\tuser\n{A}\t{USERS_HOST}\t\\N\n"), "", "belong to users"),
         (String::new(), AT_HOST, "holds no paid key"),
     ] {
         let said = import(&desk, &content, flags).await.unwrap_err();

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use anyhow::{Context, Result, ensure};
 use csv::ByteRecord;
 
-use super::{Field, KEY_COLUMNS, LastLine, Row, column};
+use super::{A_NULL, Field, KEY_COLUMNS, LastLine, Row, column};
 
 const DELIMITERS: [u8; 3] = *b"\t;,";
 /// How databases and their tools write a null, in any case.
@@ -93,7 +93,7 @@ impl Form {
                 ensure!(cells.len() == names.len(), "it has {} fields, and not {}", cells.len(), names.len());
                 let field = |(cell, is_quoted): (&'a [u8], bool)| match cell {
                     _ if cell.trim_ascii().is_empty() => Field::Blank,
-                    _ if !is_quoted && is_null(cell) => Field::Inexact(cell, "a null"),
+                    _ if !is_quoted && is_null(cell) => Field::Inexact(cell, A_NULL),
                     _ if self.quotes => Field::Text(cell),
                     [b'"', ..] => Field::Inexact(cell, "in quotes"),
                     _ if cell.contains(&b'\\') => Field::Inexact(cell, "escaped"),
@@ -112,7 +112,7 @@ impl Form {
         {
             last.1 = Field::Unended;
         }
-        Ok(Row { fields })
+        Ok(Row { fields, is_exact: false })
     }
 }
 

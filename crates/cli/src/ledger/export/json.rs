@@ -30,7 +30,7 @@ fn read_object(source: &str, take: &mut impl FnMut(&Row<'_>) -> Result<()>) -> R
         let text = member.string.as_ref().map(|string| Field::Text(string.as_bytes()));
         (&*member.name, text.unwrap_or(Field::Json(member.source)))
     });
-    take(&Row { fields: fields.collect() })
+    take(&Row { fields: fields.collect(), is_exact: true })
 }
 
 struct Member<'a> {

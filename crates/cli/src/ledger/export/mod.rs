@@ -13,8 +13,15 @@ use anyhow::{Context, Result, bail, ensure};
 /// The names of the column that holds the key. Beside the first, the second may be any key, such as the row's own.
 pub(super) const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
 
+/// Why an unquoted `NULL` or the like is [inexact](Field::Inexact).
+const A_NULL: &str = "a null";
+/// What tools put round a text. Keys may come in double quotes, which an edge takes off too.
+const QUOTE_MARKS: [char; 8] = ['\'', '`', '‘', '’', '“', '”', '«', '»'];
+
 pub(super) struct Row<'a> {
     fields: Vec<(&'a str, Field<'a>)>,
+    /// Whether the file's form leaves no doubt where a text begins and ends.
+    is_exact: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -88,9 +95,37 @@ impl<'a> Row<'a> {
         })
     }
 
-    /// The same, and also the field as it stands if it has such spaces, which may be part of it.
+    /// The same for a key, a host or a user. With one byte too many, it would silently name another.
+    pub(super) fn identifier(&self, name: &str) -> Result<Option<&'a [u8]>> {
+        if matches!(self.field(name)?, Some(Field::Inexact(_, A_NULL))) {
+            return Ok(None);
+        }
+        let Some(word) = self.word(name)? else { return Ok(None) };
+        if self.is_exact {
+            return Ok(Some(word));
+        }
+        // Spreadsheets write Latin-1 too.
+        let text: String = match str::from_utf8(word) {
+            Ok(text) => text.into(),
+            Err(_) => word.iter().map(|&byte| char::from(byte)).collect(),
+        };
+        let remedy = "export it as plain text, or as JSON if it really has that";
+        if let Some(unseen) = text.chars().find(|&it| is_unseen(it)) {
+            bail!("its `{name}` has the invisible character U+{:04X}; {remedy}", u32::from(unseen));
+        }
+        let is_quoted_key = KEY_COLUMNS.contains(&name) && text.starts_with('"');
+        if text.starts_with(QUOTE_MARKS)
+            || text.ends_with(QUOTE_MARKS)
+            || text.ends_with('"') && !is_quoted_key
+        {
+            bail!("its `{name}` {text:?} has a quotation mark at one end; {remedy}");
+        }
+        Ok(Some(word))
+    }
+
+    /// The identifier, and also the field as it stands if it has spaces around it, which may be part of it.
     pub(super) fn spellings(&self, name: &str) -> Result<Vec<&'a [u8]>> {
-        let mut spellings = Vec::from_iter(self.word(name)?);
+        let mut spellings = Vec::from_iter(self.identifier(name)?);
         if let Some(Field::Text(text) | Field::Inexact(text, _)) = self.field(name)?
             && spellings.first().is_some_and(|word| *word != text)
         {
@@ -101,6 +136,23 @@ impl<'a> Row<'a> {
 
     pub(super) fn text(&self, name: &str) -> Result<Option<&'a str>> {
         self.word(name)?.map(|word| utf8(name, word)).transpose()
+    }
+
+    pub(super) fn host(&self) -> Result<Option<&'a str>> {
+        self.identifier("host")?.map(|word| utf8("host", word)).transpose()
+    }
+}
+
+/// A space or a control character beyond ASCII, a soft hyphen, a mark of width or direction, or a byte order mark.
+fn is_unseen(character: char) -> bool {
+    match character {
+        '\0'..='\x7f' => false,
+        '\u{ad}'
+        | '\u{200b}'..='\u{200f}'
+        | '\u{202a}'..='\u{202e}'
+        | '\u{2060}'..='\u{206f}'
+        | '\u{feff}' => true,
+        _ => character.is_whitespace() || character.is_control(),
     }
 }
 
