@@ -189,10 +189,7 @@ pub(super) async fn send(
         Some(stall) => Upload::claimed(body, claim.tenure()).reporting_stall(stall.clone()),
         None => Upload::claimed(body, claim.tenure()),
     };
-    // The cache would not learn of a write to the other path.
-    if route.rules.caching.cache
-        || !route.rules.payments.refused_statuses.iter().flatten().any(|status| status.is_redirection())
-    {
+    if !route.rules.payments.refused_statuses.iter().flatten().any(|status| status.is_redirection()) {
         return route.send(head, upload(body), Delivery::Keyed).await;
     }
     let first = route.send(head, upload(body.clone()), Delivery::Keyed).await?;
@@ -208,6 +205,7 @@ pub(super) async fn send(
 }
 
 /// Where a redirect leads, if that is the request's own URL but for a final slash, and so on the same route.
+/// The cache takes both for spellings of one resource, which the payment removes.
 /// A backend may not know the scheme and port that the client used, and may spell escapes otherwise.
 fn other_slash<B>(head: &Head, redirect: &Response<B>) -> Option<PathAndQuery> {
     let from = Uri::try_from(head.backend_target()).ok()?;

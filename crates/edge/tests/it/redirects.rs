@@ -4,6 +4,7 @@ use http::Request;
 use larkwire::Body;
 use larkwire::payment::Verdict::{Completed, Mismatch, Replayed, Taken, Unknown};
 
+use crate::cache::{PUBLIC, Rig};
 use crate::payment_faults::after_a_wait_for_the_ledger;
 use crate::payments::status_query;
 use crate::support::{Answer, KEY, Mock, Site, eventually, one_route, payment, request, with};
@@ -148,11 +149,25 @@ async fn pay_without_the_slash(rules: &str) -> Answer {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug F965")]
 async fn a_payment_that_is_redirected_for_a_final_slash_runs_on_a_route_with_a_cache() {
     assert_eq!(pay_without_the_slash("refused_statuses = [308]").await.gist(), (200, None));
     let answer = pay_without_the_slash("refused_statuses = [308]\ncache = true").await;
-    assert_eq!(answer.gist(), (200, None), "known bug F965");
+    assert_eq!(answer.gist(), (200, None));
+}
+
+#[tokio::test]
+async fn a_payment_that_is_followed_to_the_other_path_removes_that_from_the_cache() {
+    for (from, to) in [("/pay", "/pay/"), ("/pay/?a=1", "/pay?a=1")] {
+        let (site, backend) = Site::with_mock("refused_statuses = [308]\ncache = true").await;
+        let mut rig = Rig(site, backend);
+        rig.miss(to, &[], PUBLIC, "unpaid").await;
+        rig.hit(to, &[]).await;
+        let answer = rig.0.send(at(from));
+        rig.1.next().await.respond(redirect(308, to)).await;
+        rig.1.next().await.ok("receipt").await;
+        assert_eq!(answer.await.unwrap().gist(), (200, None));
+        rig.miss(to, &[], PUBLIC, "paid").await;
+    }
 }
 
 /// A fix must tell this backend from one that acts and then redirects.
