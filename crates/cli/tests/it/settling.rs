@@ -95,7 +95,7 @@ async fn executions(backend: &Process) -> Value {
     serde_json::from_str(&get(backend.address(), "/_backend/executions").await).unwrap()
 }
 
-async fn until_metric(edge: &Process, line: &str) {
+pub(crate) async fn until_metric(edge: &Process, line: &str) {
     eventually(async || get(edge.addresses()[1], "/metrics").await.lines().any(|it| it == line)).await;
 }
 

@@ -1,4 +1,5 @@
-//! What each release has stored opens whole: its ledgers, its handles and its saved state.
+//! What each release has stored opens whole: its ledgers, its handles and its saved state. From 0.6.0 on, so do its
+//! witnesses and its purge list, and its claims settle by the rows that a backend wrote for it.
 //!
 //! `tests/stored/freeze.py` makes a release's fixtures with its own programs. They never change afterwards.
 
@@ -8,12 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, UNIX_EPOCH};
 
-use http::{Request, StatusCode};
+use axum::response::IntoResponse;
+use http::{HeaderMap, Request, StatusCode};
 use http_body_util::BodyExt;
 use larkwire::Client;
 use larkwire::client::SavedState;
 use larkwire::payment::{Handle, VERDICT};
 use larkwire_lab::stage::{Process, Stage};
+use larkwire_ledger::WitnessFolder;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -21,10 +24,12 @@ use tempfile::TempDir;
 use tokio::net::TcpListener;
 
 use crate::postgres::Postgres;
+use crate::settling::until_metric;
 use crate::{ANY_PORT, databases, stage, text};
 
 const SHARED: &str = "shared.test";
 const PER_USER: &str = "users.test";
+const SETTLING: &str = "settling.test";
 
 macro_rules! releases {
     ($($module:ident: $version:literal,)*) => {$(
@@ -54,18 +59,31 @@ releases! {
     of_0_3_0: "0.3.0",
     of_0_4_0: "0.4.0",
     of_0_5_0: "0.5.0",
+    of_0_6_0: "0.6.0",
+}
+
+#[test]
+fn the_witnesses_of_0_6_0_are_found_and_read() {
+    let folder = WitnessFolder(Release("0.6.0").file("witnesses"));
+    for shard in 0..2 {
+        let found = folder.list(&format!("postgres://postgres@127.0.0.1:24436/shard{shard}")).unwrap();
+        assert!(matches!(&found[..], [witness] if witness.shard == shard && witness.clock > 0), "{found:?}");
+    }
 }
 
 #[derive(Clone, Copy)]
 struct Release(&'static str);
 
 /// One line of a fixture's list.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 struct Payment {
     host: String,
     kind: String,
     key: String,
     handle: Option<Handle>,
+    /// What the backend got as `larkwire-payment` and `larkwire-attempt`, and so has in its table.
+    payment: Option<String>,
+    attempt: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -132,6 +150,10 @@ async fn open_on_postgresql(release: Release) {
             END $$";
             server.call("psql", &[&url, "--command", at_home]);
         }
+        // With no address noted, the first that is used becomes the ledger's own.
+        if release.settles() {
+            server.call("psql", &[&url, "--command", "DELETE FROM larkwire.places"]);
+        }
         stores.push(url);
     }
     Site { release, stage, stores, runs: Arc::default(), _folder: folder }.upgrade("postgresql.jsonl").await;
@@ -157,6 +179,10 @@ impl Release {
     fn notes_its_home(self) -> bool {
         !self.is_of_format_1() && self.0 != "0.4.0"
     }
+
+    fn settles(self) -> bool {
+        self.notes_its_home() && self.0 != "0.5.0"
+    }
 }
 
 impl Site {
@@ -171,7 +197,7 @@ impl Site {
         self.kill_at_ever_later_moments(migrate).await;
         let said = self.ledger(migrate).await;
         assert_eq!(said.contains("without a trace"), self.release.is_of_format_1(), "{said}");
-        let edge = self.start_edge().await;
+        let edge = self.start_edge(&payments).await;
         let client = Client::builder()
             .edge(edge.address())
             .server_name("localhost")
@@ -180,14 +206,21 @@ impl Site {
             .build()
             .unwrap();
 
+        // The edge settles the others by itself.
         let doubts = self.ledger(&["list", "--json"]).await;
         assert_eq!(
-            doubts.lines().count(),
+            doubts.lines().filter(|doubt| !doubt.contains(SETTLING)).count(),
             payments.iter().filter(|it| it.kind == "doubt").count(),
             "{doubts}"
         );
         for payment in &payments {
             self.check(&client, payment, &tokens).await;
+        }
+        if self.release.settles() {
+            let said = self.ledger(&["voids", "--allow", &format!("{SETTLING}/pay/unnamed/")]).await;
+            assert!(said.contains("No route's voids are barred"), "{said}");
+            until_metric(&edge, "larkwire_purge_list_position 42").await;
+            until_metric(&edge, "larkwire_purge_list_failing 0").await;
         }
     }
 
@@ -199,16 +232,18 @@ impl Site {
             "third_party" if matches!(self.release.0, "0.1.0" | "0.2.0") => {
                 (Answer { status: 403, verdict: Some("taken".into()), body: answer.body.clone() }, 0)
             }
-            "paid" | "own_key" | "third_party" | "resolved" => (Answer::replay(201, &first_receipt), 0),
+            "paid" | "own_key" | "third_party" | "resolved" | "named" | "unnamed" | "settled"
+            | "unsettled" => (Answer::replay(201, &first_receipt), 0),
             "declined" => (Answer::replay(402, &first_receipt), 0),
             "large" => (Answer::failure(410), 0),
+            "imported" => (Answer::failure(410), 0),
             "doubt" => {
                 assert_eq!(answer, Answer::failure(502), "{payment:?}");
                 self.free(&payment.key).await;
                 assert_eq!(retry(client, payment, &tokens.payer).await, Answer::new_receipt(), "{payment:?}");
                 (Answer::replay(201, "new receipt"), 1)
             }
-            "refused" | "freed" => {
+            "refused" | "freed" | "void" => {
                 assert_eq!(answer, Answer::new_receipt(), "{payment:?}");
                 (Answer::replay(201, "new receipt"), 1)
             }
@@ -235,20 +270,33 @@ impl Site {
         self.ledger(&["resolve", key, "--did-not-run", "--claim", doubt["claim"].as_str().unwrap()]).await;
     }
 
-    async fn start_edge(&self) -> Process {
+    async fn start_edge(&self, payments: &[Payment]) -> Process {
         let listener = TcpListener::bind(ANY_PORT).await.unwrap();
         let backend = listener.local_addr().unwrap();
         let runs = self.runs.clone();
+        let table: Arc<[Payment]> = payments.into();
+        let rows = table.clone();
         let pay = async move |request: axum::extract::Request| {
-            let host = request.headers()["host"].to_str().unwrap();
+            let headers = request.headers();
+            let host = headers["host"].to_str().unwrap();
             *runs.lock().unwrap().entry(format!("{host}{}", request.uri().path())).or_default() += 1;
-            (StatusCode::CREATED, "new receipt")
+            // A backend knows an earlier attempt at the same key only by this.
+            let row =
+                rows.iter().find(|row| row.host == host && headers["idempotency-key"] == row.key).unwrap();
+            assert!(
+                row.payment.as_ref().is_none_or(|payment| headers["larkwire-payment"] == payment),
+                "{row:?}"
+            );
+            (StatusCode::CREATED, [("larkwire-result", headers["larkwire-attempt"].clone())], "new receipt")
         };
-        let app = axum::Router::new().route("/pay/{kind}", axum::routing::post(pay));
+        let app = axum::Router::new()
+            .route("/pay/{kind}", axum::routing::post(pay))
+            .route("/settle", axum::routing::post(async move |headers: HeaderMap| settle(&table, &headers)));
         tokio::spawn(axum::serve(listener, app).into_future());
 
         let made =
-            rcgen::generate_simple_self_signed(["localhost", SHARED, PER_USER].map(String::from)).unwrap();
+            rcgen::generate_simple_self_signed(["localhost", SHARED, PER_USER, SETTLING].map(String::from))
+                .unwrap();
         fs::write(self.stage.certificate(), made.cert.pem()).unwrap();
         fs::write(self.stage.key(), made.signing_key.serialize_pem()).unwrap();
         let mut settings = format!(
@@ -261,6 +309,14 @@ impl Site {
         if self.release.has_users() {
             settings +=
                 &format!("user = {{ jwks = {}, claim = 'sub' }}", json!(self.release.file("keys.json")));
+        }
+        if self.release.settles() {
+            settings = format!(
+                "purge_list = {}\n{settings}\n\
+                 [[route]]\nhost = '{SETTLING}'\nsettle_path = '/settle'\n\
+                 [[route]]\nhost = '{SETTLING}'\npath = '/pay/unnamed'\nsettle_path = '/settle'\n",
+                json!(self.release.file("purges.txt"))
+            );
         }
         let file = self.stage.file("edge.toml");
         fs::write(&file, settings).unwrap();
@@ -290,6 +346,24 @@ impl Site {
         let output = self.command(words).output().await.unwrap();
         assert!(output.status.success(), "{words:?}: {}", text(&output.stderr));
         text(&output.stdout).into()
+    }
+}
+
+/// Answers from the rows that the backend wrote for the release. It knows no other attempt or payment.
+fn settle(table: &[Payment], headers: &HeaderMap) -> axum::response::Response {
+    let field = |name| headers[name].to_str().ok();
+    let attempt = headers["larkwire-settle"].clone();
+    let row = table.iter().find(|row| {
+        row.attempt.as_deref() == field("larkwire-settle")
+            && row.payment.as_deref() == field("larkwire-payment")
+    });
+    match row.map(|row| row.kind.as_str()) {
+        Some("void") => (StatusCode::NO_CONTENT, [("larkwire-void", attempt)]).into_response(),
+        Some(kind) => {
+            (StatusCode::CREATED, [("larkwire-result", attempt)], format!("first receipt of {kind}"))
+                .into_response()
+        }
+        None => StatusCode::SERVICE_UNAVAILABLE.into_response(),
     }
 }
 

@@ -3,7 +3,8 @@
 
     freeze.py PROGRAM      # writes the folder that is named after the program's version
 
-The release's own edge, client and commands make a payment of each kind, on a shared host and on a per-user one.
+The release's own edge, client and commands make a payment of each kind, on a shared host and on a per-user one, and
+leave a claim at each stage of settling on a third.
 """
 
 import base64
@@ -25,8 +26,11 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 EDGE, ADMIN, BACKEND, POSTGRES = 24433, 24434, 24435, 24436
-SHARED, PER_USER = "shared.test", "users.test"
+SHARED, PER_USER, SETTLING = "shared.test", "users.test", "settling.test"
 KINDS = ["paid", "own_key", "third_party", "declined", "large", "refused", "doubt", "freed", "resolved"]
+# The backend answers at once, or only when it is asked, or only after the upgrade. Or it never inserts its row.
+SETTLING_KINDS = ["named", "settled", "unsettled", "void"]
+PURGES = f"# A comment\n41 /tiles/v3/14%204823 {SHARED}\n42 /fonts\n"
 SETTINGS = f"""
 listen = "127.0.0.1:{EDGE}"
 admin = "127.0.0.1:{ADMIN}"
@@ -34,6 +38,7 @@ cert = "cert.pem"
 key = "key.pem"
 workers = 1
 directory = "edges.txt"
+purge_list = "purges.txt"
 pool.main.backends = ["http://127.0.0.1:{BACKEND}"]
 [[route]]
 host = "{SHARED}"
@@ -42,6 +47,13 @@ refused_statuses = [401]
 host = "{PER_USER}"
 refused_statuses = [401]
 user = {{ jwks = "keys.json", claim = "sub" }}
+[[route]]
+host = "{SETTLING}"
+settle_path = "/settle"
+[[route]]
+host = "{SETTLING}"
+path = "/pay/unnamed"
+settle_path = "/settle"
 """
 
 
@@ -54,23 +66,36 @@ class Backend(BaseHTTPRequestHandler):
 
     protocol_version = "HTTP/1.1"
     seen: dict[str, str | None] = {}  # noqa: RUF012
+    settled: set[str] = set()  # noqa: RUF012
 
     def log_message(self, *_: object) -> None:
         pass
 
-    def answer(self, status: int = 200, body: bytes = b"") -> None:
-        self.wfile.write(b"HTTP/1.1 %d X\r\ncontent-length: %d\r\n\r\n%s" % (status, len(body), body))
+    def answer(self, status: int = 200, body: bytes = b"", attempt: str | None = None) -> None:
+        mark = f"larkwire-result: {attempt}\r\n" if attempt else ""
+        self.wfile.write(f"HTTP/1.1 {status} X\r\n{mark}content-length: {len(body)}\r\n\r\n".encode() + body)
 
     do_GET = do_OPTIONS = answer
 
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["content-length"]))
+        if attempt := self.headers["larkwire-settle"]:
+            if attempt in self.settled:
+                return self.answer(201, b"first receipt of settled", attempt)
+            return self.answer(503)
         handle = Path("handle")
+        self.seen["payment"] = self.headers["larkwire-payment"]
+        self.seen["attempt"] = attempt = self.headers["larkwire-attempt"]
         self.seen["key"] = self.headers["idempotency-key"]
         self.seen["handle"] = handle.read_text().strip() if handle.exists() else None
         match kind := self.path.removeprefix("/pay/"):
-            case "doubt" | "freed" | "resolved":
+            case "doubt" | "freed" | "resolved" | "unsettled" | "void":
                 self.close_connection = True
+            case "settled":
+                self.settled.add(attempt)
+                self.close_connection = True
+            case "named":
+                self.answer(201, b"first receipt of named", attempt)
             case "large":
                 self.answer(201, b"x" * 100_000)
             case _:
@@ -101,7 +126,7 @@ def issue_tokens(users: list[str]) -> dict[str, str]:
 def issue_certificate() -> None:
     new = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes"]
     run(*new, "-keyout", "ca.key", "-out", "ca.pem", "-subj", "/CN=ca")
-    names = f"subjectAltName=DNS:localhost,DNS:{SHARED},DNS:{PER_USER},IP:127.0.0.1"
+    names = f"subjectAltName=DNS:localhost,DNS:{SHARED},DNS:{PER_USER},DNS:{SETTLING},IP:127.0.0.1"
     signer = ["-CA", "ca.pem", "-CAkey", "ca.key", "-addext", "basicConstraints=CA:FALSE", "-addext", names]
     run(*new, "-keyout", "key.pem", "-out", "cert.pem", "-subj", "/CN=localhost", *signer)
 
@@ -138,6 +163,7 @@ class Release:
     @contextmanager
     def edge(self) -> Iterator[None]:
         Path("edge.toml").write_text(SETTINGS)
+        Path("purges.txt").write_text(PURGES)
         Path("edges.txt").write_text(f"127.0.0.1:{EDGE} paris eu-a eu\n127.0.0.2:{EDGE} lyon eu-b eu\n")
         edge = subprocess.Popen([self.program, "edge", "--config", "edge.toml", *self.stores])
         try:
@@ -177,7 +203,15 @@ class Release:
 
     def resolve(self, key: str, has_run: bool) -> None:
         Path("receipt").write_text("first receipt of resolved")
-        self.ledger("resolve", key, *(["--ran", "--status=201", "--body=receipt"] if has_run else ["--did-not-run"]))
+        [doubt] = [it for it in map(json.loads, self.ledger("list", "--json").splitlines()) if it["key"] == key]
+        outcome = ["--ran", "--status=201", "--body=receipt"] if has_run else ["--did-not-run"]
+        self.ledger("resolve", key, f"--claim={doubt['claim']}", *outcome)
+
+    def import_key(self) -> dict[str, str | None]:
+        key = "order-number-of-imported"
+        Path("paid.txt").write_text(f"{key}\n")
+        self.ledger("import", "paid.txt", f"--host={SHARED}")
+        return {"host": SHARED, "kind": "imported", "key": key, "handle": None}
 
     def save_state(self) -> str:
         Path("state").unlink(missing_ok=True)
@@ -189,6 +223,9 @@ def fill(release: Release, folder: Path, store: str) -> None:
     release.init()
     with release.edge():
         payments = [release.pay(host, kind) for host in (SHARED, PER_USER) for kind in KINDS]
+        payments += [release.pay(SETTLING, kind) for kind in SETTLING_KINDS]
+        # Its success names no attempt, which bars the voids of its route.
+        payments += [release.pay(SETTLING, "unnamed"), release.import_key()]
         (folder / "saved-state.json").write_text(release.save_state() + "\n")
     (folder / f"{store}.jsonl").write_text("".join(json.dumps(payment) + "\n" for payment in payments))
 
@@ -207,11 +244,15 @@ def freeze(program: Path, shards: int = 2) -> None:
     # The fixture says nothing about the machine that made it.
     run("sqlite3", "ledger.db", "UPDATE last_home SET machine = '', boot = ''; VACUUM; PRAGMA wal_checkpoint(TRUNCATE)")
     shutil.copyfile("ledger.db", folder / "sqlite.db")
+    shutil.copy("purges.txt", folder)
+    # Its witness names a folder of this machine.
+    shutil.rmtree("witness")
 
     with postgresql([f"shard{shard}" for shard in range(shards)]) as urls:
         fill(Release(program, urls, tokens["payer"]), folder, "postgresql")
         for shard, url in enumerate(urls):
             run("pg_dump", "--no-owner", f"--file={folder}/postgresql-{shard}.sql", url)
+    shutil.copytree("witness", folder / "witnesses")
 
 
 def main() -> None:
