@@ -129,7 +129,7 @@ impl Call {
                     trail.leave(now);
                 }
                 self.stage = Stage::Ended;
-                return Poll::Ready(ended);
+                return Poll::Ready(ended.map_err(|refusal| self.history.told(refusal)));
             }
         }
     }
@@ -412,7 +412,11 @@ impl Call {
     #[cold]
     fn poll_hedge(&mut self, cx: &mut Context<'_>, now: Instant, order: &Order<'_>) -> Poll<Option<Grade>> {
         let Some(hedge) = &mut self.hedge else { return Poll::Ready(None) };
-        let outcome = ready!(hedge.attempt.poll(cx, now, order, &mut hedge.upload));
+        let polled = hedge.attempt.poll(cx, now, order, &mut hedge.upload);
+        if hedge.attempt.sent().is_some() {
+            self.history.note_hedge_sent();
+        }
+        let outcome = ready!(polled);
         let mut attempt = self.hedge.take().expect("it has just been polled").attempt;
         attempt.report(now, &outcome);
         Poll::Ready(match outcome {

@@ -18,6 +18,8 @@ const MAX_TURNED_DOWN: u8 = 4;
 pub(super) struct History {
     turned_down: u8,
     may_have_run: bool,
+    /// A hedge is not one of the attempts, so it uses up no repeat. It may have run all the same.
+    has_sent_hedge: bool,
 }
 
 /// What went before an attempt.
@@ -45,6 +47,15 @@ impl History {
     /// What the client is told when there is no further attempt, for this `reason`.
     pub(super) fn give_up(&self, reason: Refusal) -> Refusal {
         if self.may_have_run { Refusal::BACKEND_FAILED } else { reason }
+    }
+
+    pub(super) fn note_hedge_sent(&mut self) {
+        self.has_sent_hedge = true;
+    }
+
+    /// What the client is told in the end. A hedge can leave after the attempts have come to their `refusal`.
+    pub(super) fn told(&self, refusal: Refusal) -> Refusal {
+        if self.has_sent_hedge && refusal.says_unprocessed() { Refusal::BACKEND_FAILED } else { refusal }
     }
 
     /// `Ok` allows another attempt, and leaves `upload` ready for it.

@@ -1,6 +1,7 @@
 //! Pools in which one backend is frozen, slow or failing.
 
 use futures_util::future::join_all;
+use larkwire::payment::Verdict;
 
 use crate::support::{KEY, Mock, Site, eventually, get, one_route, payment, request, soon, with};
 
@@ -32,6 +33,21 @@ async fn a_first_attempt_can_still_win_and_a_failed_hedge_harms_nothing() {
     hedge.closed().await;
     held.ok("first").await;
     assert_eq!(answer.await.unwrap().body, "first");
+}
+
+#[tokio::test]
+async fn a_read_that_ran_only_as_a_hedge_does_not_end_as_not_processed() {
+    // It never answers a TLS hello, so the first attempt sends nothing.
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let first = format!("https://{}", mute.local_addr().unwrap());
+    let mut second = Mock::start();
+    let site = Site::start(&one_route(&[&first, &second.url], HEDGE)).await;
+    let answer = site.send(get("/"));
+    let hedge = second.next().await;
+    second.stop_listening();
+    hedge.reset();
+    drop(mute);
+    assert_eq!(answer.await.unwrap().gist(), (502, Some(Verdict::Unknown)));
 }
 
 #[tokio::test]
