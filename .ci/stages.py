@@ -67,7 +67,7 @@ STAGES = [
         "mobile",
         building_in("bindings", f"LARKWIRE={TARGET}/debug/larkwire crates/mobile/test.sh"),
         ("build", "build-bindings"),
-        own_cores=3,
+        own_cores=6,
     ),
     Stage(
         "swift",
