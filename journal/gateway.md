@@ -24,6 +24,12 @@ The cache's key then no longer said what the backend had been asked, and a reloa
 
 **Guards in both directions.** At first only a rewritten path had owners. A test from outside showed two gaps. `/v2/secret` on a catch-all route skipped the guards of `/secret` → `/v2/secret`. And `/public/h` carried a client's `x-tenant` to a handler whose own route always sets it. Both now fail closed, as the rule for narrower hosts does, and a route of its own opens the path again.
 
+**Chains of servers.** The readings of a path were a fixed list, and each outside test found the next one that it lacked. The last was two decodings, a drop of `;parameters` and a third decoding. A longer list would have failed at four. Refusing every path that changes after two decodings would have refused a URL within a URL within a path. So the edge now applies five habits, one at a time, until no new reading appears, and refuses a path with over 16. Writing the habits down showed one that no list had: a gateway that decodes `/pay%3F` hands the next server `/pay?`. A path with no `%`, `;`, `\` or leading `//` still allocates nothing. The cost for other paths was not measured.
+
+**Closed paths, again.** Two outside tests found that a closed path was closed only as the client spells it. Under `/api` → `/v2`, closing `/api/internal` left `/v2/internal` open (F2840), and an `exact_path` closed one spelling (F2841). The property test had passed, since its oracle had the same idea of a closed path as the code. A preflight also passed a route's password and got the body of its `respond` (F2845).
+
+**The fleet behind an edge that traces.** `fleet` took an added `x-request-id`, or a new parent in `traceparent`, for damage. Leaving both headers out of the fingerprint would have hidden damage to the very values that change with each request, and would have merged requests that differ in nothing else. A backend cannot tell an added header from a sent one. So under `--edges-trace` each request says what its edge may write, and without it the check is as it was.
+
 **An unknown `kid`.** Three designs were weighed. Refusing at once and reading behind fails the first request after each rotation. Holding every such request until the next allowed read lets junk tokens sit for 5 s each. The edge holds only those that cause a read or find one under way, and refuses the rest at once. The wait comes before admission and starts the request afresh, so no rate limit counts it twice.
 
 **Verifying tokens.** jsonwebtoken 9 cannot parse a header whose `alg` is `Ed25519`. Giving it a substitute header with its signature check off would have hidden the real check. It now checks only signatures, and the four registered claims are checked here. Half of those checks were ours already, to correct the library's leeway and its reading of `nbf`.

@@ -28,6 +28,8 @@ const FILES_PER_THREAD: usize = 4;
 const MAX_SOCKETS: usize = 8192;
 const BEHIND: &str =
     "The phones were short of CPU, which added to every wait. Use fewer phones or more cores.";
+const CHANGED_HEADERS: &str = "An answer is also wrong if a header of its request was added or changed. If the edges \
+    have `send_request_id` or `[otlp]`, give --edges-trace.";
 const PROGRESS_PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -74,7 +76,11 @@ pub(crate) struct Args {
     /// Send these as payments, under keys that the client draws and can steer to a shard that works
     #[arg(long, value_name = "REQUESTS", num_args = 0..=1, require_equals = true, default_missing_value = "posts")]
     client_keys: Option<ClientKeys>,
-    /// Run light phones, which make the same load for a third of the CPU. They need a link, and use no client library
+    /// The edges have `send_request_id` or `[otlp]`. They may then add an `x-request-id` or a `traceparent` to a request
+    /// that has none, and name a new parent in one that it has
+    #[arg(long)]
+    edges_trace: bool,
+    /// Run light phones, which make the same load for under half of the CPU. They need a link, and use no client library
     #[arg(long, conflicts_with_all = ["map", "history", "waits", "client_keys", "second_link", "mint_ids", "warm_up_seconds"])]
     light: bool,
     /// How many threads run the phones [default: one for every 150, up to half of the cores]
@@ -109,6 +115,9 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if late.sum::<u64>() * 100 > report.requests {
         tracing::warn!("{BEHIND}");
         report.notes.push(BEHIND.into());
+    }
+    if report.wrong > 0 && !args.edges_trace && !args.light {
+        report.notes.push(CHANGED_HEADERS.into());
     }
     let code = args.output.show(&report)?;
     anyhow::ensure!(report.requests == 0 || report.failed < report.requests, "every request failed");
@@ -147,6 +156,7 @@ impl Args {
             light: self.light,
             standard,
             mint_ids,
+            edges_trace: self.edges_trace,
             warm_up: if cold { Duration::ZERO } else { warm_up },
             audit: self.audit,
             client_keys: match self.client_keys {

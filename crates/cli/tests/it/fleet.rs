@@ -75,6 +75,41 @@ async fn more_phones_than_open_files_leave_a_history_that_passes_every_rule() {
 }
 
 #[tokio::test]
+async fn an_edge_may_add_ids_and_join_traces_only_if_the_fleet_is_told_so() {
+    let (_folder, stage) = stage();
+    let mut command = stage.command(["backend", "--listen", ANY_PORT, "--history"]);
+    let backend = stage.serve("backend", command.arg(stage.file("backend"))).await.unwrap();
+    let collector = std::net::TcpListener::bind(ANY_PORT).unwrap();
+    let settings = format!(
+        "listen = '{ANY_PORT}'\ncert = 'cert.pem'\nkey = 'key.pem'\nledger = 'ledger.db'\nworkers = 1\n\
+         send_request_id = true\notlp.endpoint = 'http://{}'\n[pool.api]\nbackends = ['http://{}']\n[[route]]",
+        collector.local_addr().unwrap(),
+        backend.address()
+    );
+    fs::write(stage.file("edge.toml"), settings).unwrap();
+    let mut command = stage.command(["edge", "--config"]);
+    command.arg(stage.file("edge.toml")).env_remove("LARKWIRE_LEDGER");
+    let edge = stage.serve("edge", &mut command).await.unwrap();
+    let own = [["x-request-id", "7"], ["traceparent", &format!("00-{:032x}-{:016x}-01", 1, 2)]];
+    let line = |phone: usize| {
+        let line = json!({"phone": phone, "at_ms": 0, "method": "POST", "path": format!("/{phone}"),
+            "headers": own[..phone], "request_bytes": 9, "response_bytes": 2, "class": "other"});
+        format!("{line}\n")
+    };
+    fs::write(stage.file("workload"), String::from_iter((0..3).map(line))).unwrap();
+
+    let (code, report) = replay(&stage, edge.address(), "--edges-trace --history phones --client-keys").await;
+    assert_eq!((code, report.requests, report.failed, report.wrong), (Some(0), 3, 0, 0), "{report}");
+    let mut check = stage.command(["check", "phones", "backend"]);
+    let check = check.current_dir(stage.file("")).output().await.unwrap();
+    assert!(check.status.success(), "{}", text(&check.stdout));
+
+    let (code, report) = replay(&stage, edge.address(), "").await;
+    assert_eq!((code, report.wrong), (Some(1), 3), "{report}");
+    assert!(report.notes.concat().contains("--edges-trace"), "{report}");
+}
+
+#[tokio::test]
 async fn light_phones_wait_for_their_links_and_check_each_body() {
     async fn answer(request: Request<Body>) -> Result<Response<Body>, Infallible> {
         let response = match request.uri().path() {

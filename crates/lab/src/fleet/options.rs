@@ -74,6 +74,8 @@ pub struct Options {
     pub standard: bool,
     /// Swap the workload's request and trace IDs for minted ones.
     pub mint_ids: bool,
+    /// The edges add request IDs or join traces, so each request says [what they may set](history::EDGE_MAY_SET).
+    pub edges_trace: bool,
     /// The time over which phones connect beforehand. With zero, and on whole trips, each connects for its first request.
     pub warm_up: Duration,
     /// At the end, send every payment again from its handle.
@@ -107,6 +109,7 @@ impl Options {
             light: false,
             standard: false,
             mint_ids: false,
+            edges_trace: false,
             warm_up: WARM_UP,
             audit: false,
             client_keys: |_| false,

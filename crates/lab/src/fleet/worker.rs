@@ -219,6 +219,10 @@ impl Worker {
         if request.method == Method::PUT && (self.options.marks_puts)(request.phone) {
             request.headers.push((crate::history::SAFE_TO_RUN_LATE.into(), "?1".into()));
         }
+        if self.options.edges_trace {
+            let may_set = crate::history::edge_may_set(|name| request.header(name).is_some());
+            request.headers.push((crate::history::EDGE_MAY_SET.into(), may_set.into()));
+        }
         // The tally needs a name for each payment, and the client's key is not known yet.
         let stand_in = client_keys.then(|| Bytes::from(uuid::Uuid::new_v4().to_string()));
         let key = request.header(payment::KEY.as_str()).or(stand_in.as_ref());

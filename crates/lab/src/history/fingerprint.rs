@@ -11,6 +11,19 @@ use larkwire::payment::KEY;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
+/// A request with this header names what its edge may write for a trace: `x-request-id`, `traceparent`, or only that
+/// header's `parent-id`. Its fingerprint leaves those out.
+pub const EDGE_MAY_SET: &str = "x-edge-may-set";
+const REQUEST_ID: &str = "x-request-id";
+const TRACEPARENT: &str = "traceparent";
+const PARENT_ID: &str = "parent-id";
+
+/// The value of [`EDGE_MAY_SET`] for a request that `has` some headers. An edge keeps a client's own ID, trace and flags.
+pub fn edge_may_set(has: impl Fn(&str) -> bool) -> String {
+    let of_the_trace = if has(TRACEPARENT) { PARENT_ID } else { TRACEPARENT };
+    if has(REQUEST_ID) { of_the_trace.into() } else { format!("{of_the_trace}, {REQUEST_ID}") }
+}
+
 /// 64 bits that cover a request's method, path, query, end-to-end headers and body.
 ///
 /// It covers all that a proxy must preserve and nothing that it may change, so it holds through any proxy: the order
@@ -46,7 +59,8 @@ impl Fingerprinter {
     pub fn new(method: &Method, uri: &Uri, headers: &HeaderMap) -> Self {
         let target = uri.path_and_query().map_or("/", |target| target.as_str());
         let request_line = chain(chain(0, method.as_str().as_bytes()), target.as_bytes());
-        let names = headers.keys().filter(|name| is_end_to_end(name));
+        let names =
+            headers.keys().filter(|name| is_end_to_end(name) && !is_the_edges(name.as_str(), headers));
         let head = names.fold(request_line, |sum, name| sum.wrapping_add(digest_values(name, headers)));
         let start = |head: u64| {
             let mut hasher = Xxh3Default::new();
@@ -79,9 +93,20 @@ fn digest_values(name: &HeaderName, headers: &HeaderMap) -> u64 {
     let values = headers.get_all(name).iter().map(|value| value.as_bytes().trim_ascii());
     if name == COOKIE {
         values.flat_map(|value| value.split(|&byte| byte == b';')).map(<[u8]>::trim_ascii).fold(start, chain)
+    } else if name == TRACEPARENT && is_the_edges(PARENT_ID, headers) {
+        // It is the third field (W3C Trace Context, section 3.2.2).
+        let fields = values.flat_map(|value| value.split(|&byte| byte == b'-').enumerate());
+        fields.filter(|(place, _)| *place != 2).map(|(_, field)| field).fold(start, chain)
     } else {
         values.fold(start, chain)
     }
+}
+
+fn is_the_edges(part: &str, headers: &HeaderMap) -> bool {
+    matches!(part, REQUEST_ID | TRACEPARENT | PARENT_ID)
+        && headers.get(EDGE_MAY_SET).is_some_and(|list| {
+            list.as_bytes().split(|&byte| byte == b',').any(|item| item.trim_ascii() == part.as_bytes())
+        })
 }
 
 fn chain(digest: u64, bytes: &[u8]) -> u64 {
@@ -155,6 +180,24 @@ mod tests {
         let received =
             [("host", "h"), ("b", "2"), ("cookie", "x=1; y=2"), ("x-forwarded-for", "::1"), ("a", "1")];
         assert_eq!(of("PUT", "https://api.example/p?q", &sent, "x"), of("PUT", "/p?q", &received, "x"));
+    }
+
+    #[test]
+    fn an_edge_that_traces_may_add_ids_and_name_a_parent_but_change_nothing_else() {
+        let print = |may_set: &str, headers: &[(&str, &str)]| {
+            of("GET", "/", &[&[(EDGE_MAY_SET, may_set)], headers].concat(), "")
+        };
+        let ids = |id, trace| [(REQUEST_ID, id), (TRACEPARENT, trace)];
+        let both = edge_may_set(|_| false);
+        assert_eq!(print(&both, &[]), print(&both, &ids("1", "00-a-b-01")));
+
+        let parent = edge_may_set(|_| true);
+        let sent = print(&parent, &ids("1", "00-a-b-01"));
+        assert_eq!(sent, print(&parent, &ids("1", "00-a-c-01")));
+        for changed in [ids("2", "00-a-b-01"), ids("1", "00-c-b-01"), ids("1", "00-a-b-00")] {
+            assert_ne!(sent, print(&parent, &changed));
+        }
+        assert_ne!(of("GET", "/", &ids("1", "00-a-b-01"), ""), of("GET", "/", &ids("1", "00-a-c-01"), ""));
     }
 
     #[test]

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use self::aims::{Aim, Target};
 pub use self::checker::{Checker, check_files};
 pub use self::findings::{Findings, Payments};
-pub use self::fingerprint::{Fingerprint, Fingerprinter, InvalidFingerprint};
+pub use self::fingerprint::{EDGE_MAY_SET, Fingerprint, Fingerprinter, InvalidFingerprint, edge_may_set};
 pub use self::rule::{Rule, Violation};
 pub use self::seeded::seed_faults;
 pub use self::timeline::{Blow, Doubt, Knocks, Moment, Peak, Reach, Repeat, Seen, Victim, unix_ms};
