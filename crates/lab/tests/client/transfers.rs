@@ -85,6 +85,19 @@ async fn a_download_goes_on_from_any_offset_within_seconds_of_its_edges_death() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_file_that_the_edge_itself_serves_goes_on_too() {
+    let mut world = World::new(2, async |visit, request| {
+        let mut file = one_version(visit, request).await;
+        file.headers_mut().insert(larkwire::payment::VERDICT, Verdict::Invalid.into());
+        file
+    });
+    let phone = world.connected_phone().await;
+    let ((bytes, end), ()) = tokio::join!(read(&phone, get()), kill_after(&mut world, &phone, 5000));
+    end.unwrap();
+    assert!(bytes == content(1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_part_that_the_app_asked_for_goes_on_too() {
     let mut world = World::new(3, one_version);
     let phone = world.connected_phone().await;

@@ -87,7 +87,9 @@ fn outliving(call: Box<Call>, (response, link): Reply) -> Response<Body> {
         return response;
     }
     let is_event_stream = semantics::is_event_stream(response.headers());
-    let is_refusal = Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
+    // An edge's own answer to a read, such as a file, has that verdict too.
+    let is_refusal =
+        !call.head().method.is_safe() && Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
     let version = if call.head().method == Method::GET { Version::of(&response) } else { None };
     let identity = Identity::of(&response, version);
     response.map(|body| {
