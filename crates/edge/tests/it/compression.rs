@@ -1,11 +1,13 @@
 //! `compress`. Each body is read by another library than made it, where there is one.
 
+use std::future::pending;
 use std::io::{Read, Write};
 
 use bytes::Bytes;
 use http::{HeaderMap, Request};
 use http_body_util::BodyExt;
 use larkwire::Body;
+use larkwire::client::REPLAY_LIMIT;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -240,4 +242,39 @@ async fn compressed_forms_count_towards_eviction_so_a_full_cache_goes_on_storing
             assert_eq!(hit(&site, get(path, &[("accept-encoding", coding)])).await.text(), dense);
         }
     }
+}
+
+/// What an app reads of a long download that its backend breaks off once.
+async fn broken_download(coding: &str) -> Result<String, larkwire::Error> {
+    let (site, mut backend) = Site::with_mock("compress = true").await;
+    let reply = response(200, &format!("{JSON}\r\netag: \"7\""), &text(4_000_000));
+    let (has_read_much, breaking) = tokio::sync::oneshot::channel();
+    tokio::spawn(async move {
+        let mut first = backend.next().await;
+        tokio::select! {
+            _ = async { (first.try_write(&reply[..3_500_000]).await, pending::<()>().await) } => {}
+            _ = breaking => drop(first),
+        }
+        backend.next().await.respond(reply).await;
+    });
+    let client = site.client();
+    let (head, mut body) = client.send(get("/a", &[("accept-encoding", coding)])).await.unwrap().into_parts();
+    let mut sent = Vec::new();
+    while sent.len() <= REPLAY_LIMIT {
+        sent.extend(next_data(&mut body).await);
+    }
+    has_read_much.send(()).unwrap();
+    sent.extend(body.bytes(usize::MAX).await?);
+    Ok(Got { status: 200, headers: head.headers, sent: sent.into() }.text())
+}
+
+#[tokio::test]
+async fn a_download_that_is_left_plain_goes_on_after_a_break() {
+    assert!(broken_download("identity").await.unwrap() == text(4_000_000));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug F2762")]
+async fn a_compressed_download_goes_on_after_a_break() {
+    assert!(broken_download("gzip").await.expect("known bug F2762") == text(4_000_000));
 }
