@@ -259,6 +259,7 @@ They have a ★ in the tables below.
 | [figures-edge](figures-edge.md) | The same, for one edge's CPU, memory and capacity |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
 | [manual](manual.md) | What left the manual, and why is it no shorter? |
+| [manual-read-back](manual-read-back.md) | What did a first reading of the manual get wrong? |
 | [figures-of-0.4.0](figures-of-0.4.0.md) | Which runs are behind today's waits? |
 | [edge-figures-of-0.4.0](edge-figures-of-0.4.0.md) | The same, for one edge's CPU, memory and capacity |
 | [records-of-0.4.0](records-of-0.4.0.md) | Which of 0.4.0's recorded faults showed? |
