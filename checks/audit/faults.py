@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import os
 import random
 import resource
 import shutil
@@ -12,8 +13,9 @@ import time
 from collections.abc import Awaitable, Callable, Iterable
 from contextlib import closing
 
+from record import load_runs
 from relay import Relay
-from system import BACKENDS, EDGES, PATIENCE, Process, System, run
+from system import BACKENDS, EDGES, PATIENCE, Process, System, run, split_url
 
 Fault = Callable[[], Awaitable[None]]
 
@@ -98,6 +100,16 @@ class Faults:
                 file.write(f"{last + 1} /http/maps\n{last + 2} /h2c/maps\n")
             await asyncio.sleep(2)
 
+    async def revoke_a_key(self) -> None:
+        guards = self.system.guards
+        assert guards
+        with self.system.fault("revoke"):
+            guards.list_keys(guards.revoked + 1)
+            for edge in self.system.edges:
+                await self.strike(edge, "reload")
+            await asyncio.sleep(2)
+            guards.revoked += 1
+
     async def change_pools(self) -> None:
         """Backends leave and join, and a canary grows or shrinks."""
         self.system.members = self.random.sample(range(BACKENDS), self.random.randint(1, BACKENDS))
@@ -142,7 +154,8 @@ class Faults:
 
     async def reject_connections(self) -> None:
         with self.system.fault("middlebox rejects"):
-            await self.system.behind.reject(self.random.choice([0.05, 0.3, 1]))
+            async with self.system.behind.rejecting():
+                await asyncio.sleep(self.random.choice([0.05, 0.3, 1]))
 
     async def slow_down_backend(self, seconds: float) -> None:
         with self.system.fault("slow backend0"):
@@ -156,6 +169,21 @@ class Faults:
             await asyncio.sleep(seconds)
             for process in processes:
                 process.send(signal.SIGCONT)
+
+    async def starve(self, edges: list[Process], seconds: float, share: float) -> None:
+        """The edges run for only that share of every 50 ms, as under a container's quota of CPU."""
+        pids = [edge.child.pid for edge in edges if edge.child]
+
+        def throttle() -> None:
+            end = time.monotonic() + seconds
+            while time.monotonic() < end:
+                for number, part in ((signal.SIGSTOP, 1 - share), (signal.SIGCONT, share)):
+                    for pid in pids:
+                        os.kill(pid, number)
+                    time.sleep(0.05 * part)
+
+        with self.system.fault("starve"):
+            await asyncio.to_thread(throttle)
 
     async def block_udp(self) -> None:
         """Long enough for phones to move to TCP."""
@@ -246,6 +274,49 @@ class Faults:
             await asyncio.sleep(30)
             await asyncio.gather(cluster("start", ahead), cluster("start", primary))
             await self.recovery()
+
+    async def stop_all_nodes(self) -> None:
+        """The standbys stop at some step of a failover. The former primary is first back, with an old disk."""
+        cluster = self.system.cluster
+        primary = int(await cluster("primary"))
+        standbys = self.random.sample([node for node in range(3) if node != primary], 2)
+        await cluster("save", primary)
+        await asyncio.sleep(4)
+        with self.system.fault("stop all nodes"):
+            for node in [primary, *standbys]:
+                await cluster("kill", node)
+                await asyncio.sleep(self.random.choice([0, 0.3, 1.5]) * self.random.random())
+            await cluster("restore", primary)
+            for node in [primary, *standbys]:
+                await cluster("start", node)
+                await asyncio.sleep(self.random.uniform(0, 4))
+            await self.recovery()
+
+    async def cut_region(self) -> None:
+        with self.system.fault("region is cut off"):
+            self.system.names.open.clear()
+            await asyncio.sleep(15)
+            self.system.names.open.set()
+
+    async def replace_region(self) -> None:
+        """By the steps of docs/runbooks/regions.md."""
+        system = self.system
+        home, _, spare = system.ledger
+        with system.fault("region is lost"):
+            async with system.names.rejecting():
+                await asyncio.sleep(15)
+                await run(system.new.larkwire, "ledger", "join", "--replace=1", f"--ledger={home} {spare}")
+                system.names.targets = dict(zip(system.names.targets, split_url(spare)[1], strict=True))
+        with system.fault("replace the region"):
+            async with asyncio.timeout(PATIENCE):
+                for index in range(EDGES):
+                    while await system.shards_up(index) < system.shards_in_use:
+                        await asyncio.sleep(1)
+            runs = await asyncio.to_thread(load_runs, system.folder)  # The relays have to go on meanwhile.
+            paid = {run["key"].strip('"') for run in runs if run["key"] and not run["refused"]}
+            (system.folder / "paid.csv").write_text("".join(f"{key}\n" for key in paid))
+            await system.operate("import", system.folder / "paid.csv", "--host=localhost")
+            await system.operate("identity", "--accept-loss")
 
     async def restore_shard(self) -> None:
         """As docs/runbooks/backups.md says to restore a dump, while the edges stay up."""

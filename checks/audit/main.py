@@ -43,6 +43,12 @@ def parser() -> argparse.ArgumentParser:
     return top
 
 
+def set_up_player() -> None:
+    die_with_parent()
+    # Linux shares CPUs out by session. In one session, all scenes' relays and faults would get one server's share.
+    os.setsid()
+
+
 def audit(name: str, folder: Path, args: argparse.Namespace) -> Result:
     start = time.monotonic()
     if not args.judge:
@@ -98,7 +104,7 @@ def main() -> int:
     names = args.scenes or [name for name in scenes(None) if not args.judge or (folder / name).exists()]
     print(f"Seed {args.seed}. Records and logs go to {folder}.", flush=True)
     results = {}
-    with ProcessPoolExecutor(args.jobs, initializer=die_with_parent) as pool:
+    with ProcessPoolExecutor(args.jobs, initializer=set_up_player) as pool:
         playing = {pool.submit(audit, name, folder / name, args): name for name in names}
         for done in as_completed(playing):
             results[playing[done]] = done.result()

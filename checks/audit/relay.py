@@ -5,7 +5,7 @@ import contextlib
 import random
 import socket
 import struct
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 
 FIRST_PORT = 21010
@@ -18,6 +18,8 @@ class Relay:
         self.open = asyncio.Event()
         self.open.set()
         self.ports = 0
+        # Where each of its addresses leads.
+        self.targets: dict[str, str] = {}
         self.callers: set[asyncio.StreamWriter] = set()
         self.listeners: dict[Callable[[], Awaitable[asyncio.Server]], asyncio.Server] = {}
 
@@ -26,15 +28,17 @@ class Relay:
             self.callers.add(writer)
             with contextlib.closing(writer), contextlib.suppress(OSError, asyncio.CancelledError):
                 await self.open.wait()
-                far_reader, far_writer = await asyncio.open_connection(*to.split(":"))
+                far_reader, far_writer = await asyncio.open_connection(*self.targets[address].split(":"))
                 await asyncio.gather(self.pump(reader, far_writer), self.pump(far_reader, writer))
             self.callers.remove(writer)
 
         self.ports += 1
         port = port or FIRST_PORT + self.ports
+        address = f"{host}:{port}"
+        self.targets[address] = to
         listen = partial(asyncio.start_server, serve, host, port)
         self.listeners[listen] = await listen()
-        return f"{host}:{port}"
+        return address
 
     async def pump(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer), contextlib.suppress(OSError):
@@ -43,12 +47,13 @@ class Relay:
                 writer.write(data)
                 await writer.drain()
 
-    async def reject(self, seconds: float) -> None:
+    @contextlib.asynccontextmanager
+    async def rejecting(self) -> AsyncIterator[None]:
         """Resets every connection and refuses new ones, as a firewall's rule or a relay that restarts does."""
         for server in self.listeners.values():
             server.close()
         self.drop(1, True, random.Random())
-        await asyncio.sleep(seconds)
+        yield
         for listen in self.listeners:
             self.listeners[listen] = await listen()
 

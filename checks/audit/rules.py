@@ -1,14 +1,16 @@
 """The checker. A rule yields one item for each case that it judges: None, or what is wrong."""
 
+import json
 import math
 import re
 import statistics
 from collections import Counter
 from collections.abc import Callable, Iterator
-from itertools import zip_longest
+from itertools import pairwise, zip_longest
 
+import guards
 from record import DEADLINE, Fields, Json, Order, Record, Send
-from system import EDGES, REWRITE
+from system import EDGES, FRAME_OPTIONS, HIDDEN, REWRITE
 
 Cases = Iterator[str | None]
 Rule = Callable[[Record], Cases]
@@ -31,6 +33,8 @@ EARLY_MARK = ["early-data", "1"]
 ADDED_TO_REQUESTS = FRAMING | {"host", "expect", "via", "x-forwarded-for", "x-forwarded-proto", "x-forwarded-host"}
 ADDED_TO_RESPONSES = FRAMING | {"date", "alt-svc"}
 ADDED_BY_CACHES = {"age", "cache-status"}
+# Under these marks, no request but a payment may fail.
+SPARES_READS = {"calm", "ledger-only", "one-shard-lost"}
 
 
 def unless(right: object, wrong: object) -> str | None:
@@ -45,6 +49,10 @@ def has_head_of(record: Record, send: Send, run: Json) -> bool:
     added = ADDED_TO_RESPONSES | (ADDED_BY_CACHES if record.facts["setup"]["cache"] else set())
     got = [field for field in without(send.ending["headers"], added) if "larkwire-" not in field[0]]
     wanted = without(run["answer"]["headers"], FRAMING)
+    if record.facts["setup"]["guards"]:
+        if got.count(FRAME_OPTIONS) != 1:
+            return False
+        got, wanted = [field for field in got if field != FRAME_OPTIONS], without(wanted, {HIDDEN})
     if record.facts["setup"]["gateway"] and send.order.kind == "map":
         return send.ending["status"] == run["answer"]["status"] and is_coded_rightly(send, got, wanted)
     return bool(send.ending["status"] == run["answer"]["status"] and got == wanted)
@@ -86,6 +94,8 @@ def exact_requests(record: Record) -> Cases:
         got = without(run["headers"], ADDED_TO_REQUESTS | {"idempotency-key"})
         if run["key"]:
             got = without(got, {"larkwire-payment", "larkwire-attempt"})
+        if record.facts["setup"]["guards"]:  # `guards_hold` judges these.
+            sent, got = without(sent, guards.CLAIMS), without(got, guards.CLAIMS)
         if order.kind == "position":  # The client numbers a latest value.
             got = without(got, {"larkwire-order"})
         is_read = order.method in ("GET", "HEAD") and not any("method" in name for name, _ in sent)
@@ -126,7 +136,7 @@ def asks_for_the_rest(record: Record, run: Json) -> bool:
 def exact_responses(record: Record) -> Cases:
     """A response is the status, headers in order and whole body of one run of its own call: no splice, no cut."""
     for send in filter(is_from_backend, record.sends):
-        if send.order.kind == "map":
+        if send.order.kind in ("map", "stranger"):
             continue
         runs = [run for run in record.runs_of[send.order.call] if has_head_of(record, send, run)]
         if send.verdict is None:
@@ -176,6 +186,20 @@ def cache_is_true(record: Record) -> Cases:
 
 def language(headers: Fields) -> str | None:
     return dict(headers).get("accept-language")
+
+
+def guards_hold(record: Record) -> Cases:
+    """A stranger reaches neither a backend nor the cache. A visitor is let in, and passes only for who he is."""
+    for send in record.sends:
+        runs, status = record.runs_of[send.order.call], send.ending.get("status")
+        if send.order.kind == "stranger":
+            has_map = "x-run" in dict(send.ending.get("headers", [])) or (status and status < 400)
+            yield unless(not runs and not has_map, f"{send.order.target} was opened to {send}")
+        elif area := guards.area_of(send.order.target):
+            yield unless(status not in (400, 401, 403, 404, 405), f"{send.order.target} was closed to {send}")
+            for run in runs:
+                told = [field for field in run["headers"] if field[0] in guards.CLAIMS]
+                yield unless(told == guards.VERIFIED.get(area, []), f"a backend was told {told} of {send}")
 
 
 def right_caller(record: Record) -> Cases:
@@ -247,7 +271,7 @@ def writes_keep_order(record: Record) -> Cases:
 
 
 def latest_values(record: Record) -> Cases:
-    """Positions that were answered ran in their order, and only a newer one replaces one."""
+    """Positions that were answered ran in their order, only a newer one replaces one, and it has a greater number."""
     positions = [send for send in record.sends if send.order.kind == "position"]
     for phone in {send.order.phone for send in positions}:
         own, ran = [send for send in positions if send.order.phone == phone], 0.0
@@ -258,6 +282,10 @@ def latest_values(record: Record) -> Cases:
                 times = [run["at"] for run in record.effects(send.order.call)]
                 yield unless(times and min(times) >= ran, f"an older value ran after {send}")
                 ran = max([ran, *times])
+        runs = (run for send in own for run in record.runs_of[send.order.call])
+        numbers = [(int(dict(run["headers"]).get("larkwire-order", 0)), run["send"]) for run in runs]
+        for (older, _), (number, name) in pairwise(numbers):
+            yield unless(number > older, f"{name} has the number {number}, after {older}")
 
 
 def rate_limits(record: Record) -> Cases:
@@ -291,11 +319,36 @@ def replays(record: Record) -> Cases:
     if "forgetful" in record.facts["marks"] or record.facts["stopped_by"]:
         return
     for sends in record.payments.values():
-        asked = [send for send in sends if send.order.phase == "sweep" and send.order.verb != "status"]
         if any(send.answered and send.order.phase == "load" for send in sends):
-            too_large = sends[0].order.plan.size > STORED_BYTES
-            right = asked and (asked[-1].answered or (too_large and asked[-1].called_completed))
-            yield unless(right, (asked or sends)[-1])
+            wrong = is_replayed(sends)
+            yield f"F1272: {wrong}" if wrong and outran_its_ledger(record, sends) else wrong
+
+
+def outran_its_ledger(record: Record, sends: list[Send]) -> bool:
+    """Its only answers came 2 s or more after its run, and it is in doubt since its edge was killed after that."""
+    runs = record.effects(sends[0].order.call)
+    answers = [send for send in sends if send.answered and send.order.phase == "load"]
+    if len(runs) != 1 or any(send.verdict or send.ended < runs[0]["at"] + 2 for send in answers):
+        return False
+    pids = {doubt["pid"] for doubt in record.facts["doubts"] if doubt["key"] == (runs[0]["key"] or "").strip('"')}
+    kills = record.faults("kill edge", "crash edge")
+    return any(kill["pid"] in pids and kill["start"] > runs[0]["at"] + 2 for kill in kills)
+
+
+def is_replayed(sends: list[Send]) -> str | None:
+    asked = [send for send in sends if send.order.phase == "sweep" and send.order.verb != "status"]
+    too_large = sends[0].order.plan.size > STORED_BYTES
+    right = asked and (asked[-1].answered or (too_large and asked[-1].called_completed))
+    return unless(right, (asked or sends)[-1])
+
+
+def other_shards_keep(record: Record) -> Cases:
+    """A payment that began after a region's loss, and so ran on another shard or on the new one, is replayed."""
+    if not record.facts["stopped_by"]:
+        for loss in record.faults("region is lost"):
+            for sends in record.payments.values():
+                if sends[0].began > loss["start"] and any(it.answered and it.order.phase == "load" for it in sends):
+                    yield is_replayed(sends)
 
 
 def absent_is_true(record: Record) -> Cases:
@@ -332,10 +385,11 @@ def offers_arrive(record: Record) -> Cases:
     """A subscription gives each of its own mailbox's offers once and in order, and ends only when its app is killed."""
     for seen in record.facts["subscriptions"]:
         target, events = seen["target"], seen["events"]
+        owner = REWRITE * record.facts["setup"]["gateway"] + target
         yield unless(not seen["exits"], f"the subscription to {target} exited with {seen['exits']}")
         for number, event in enumerate(events, int(events[0]["id"]) if events else 0):
             found = event["id"], event["event"], event["data"]
-            yield unless(found == (str(number), "offer", f"{target}\n{number}"), f"{target} gave {event} for {number}")
+            yield unless(found == (str(number), "offer", f"{owner}\n{number}"), f"{target} gave {event} for {number}")
         # The app's last launch comes after all faults.
         has_caught_up = events and made_at(events[-1]) > seen["lives"][-1][0]
         yield unless(has_caught_up, f"{target} stopped at {events[-1:]}")
@@ -491,6 +545,20 @@ def features_are_used(record: Record) -> Cases:
         yield unless(any("rate_limited" in str(send.ending) for send in sends), "no request met a rate limit")
     if any(send.order.kind == "position" for send in sends):
         yield unless(any(send.replaced for send in sends), "no value was replaced")
+    if downloads := [send for send in sends if send.order.kind == "download"]:
+        ends = {(send.answered, run["answer"]["status"]) for send in downloads for run in rests(record, send)}
+        yield unless((True, 206) in ends, "no download went on by a range")
+        yield unless((False, 200) in ends, "no download met a new version")
+    if setup["guards"]:
+        refusals = {send.ending.get("status") for send in sends if send.order.kind == "stranger"}
+        yield unless({400, 401, 403, 404, 405} <= refusals, f"strangers got only {refusals}")
+    if record.faults("starve"):
+        for gauge in ("bulk_held_back_ratio", "held_back_ratio"):
+            yield unless(record.facts["peaks"].get(gauge), f"{gauge} stayed at 0")
+
+
+def rests(record: Record, send: Send) -> list[Json]:
+    return [run for run in record.runs_of[send.order.call] if asks_for_the_rest(record, run)]
 
 
 def deadlines(record: Record) -> Cases:
@@ -545,7 +613,7 @@ def nothing_fails(record: Record) -> Cases:
         # A payment that is sent with an expired token, or that a thief got to first, is rightly refused.
         if send.order.kind == "payment" and "calm" in marks and send.order.verb in ("keyed", "prepare"):
             yield unless(send.outcome == "Response", send)
-        elif send.order.kind in ("tile", "ride", "post", "map", "events") and {"calm", "ledger-only"} & set(marks):
+        elif send.order.kind in ("tile", "ride", "post", "map", "events") and SPARES_READS & set(marks):
             yield unless(send.answered or is_told_of_a_gateway_failure(record, send), send)
         elif send.order.kind == "position" and "calm" in marks:
             yield unless(send.answered or send.replaced, send)
@@ -572,10 +640,63 @@ def payments_resume(record: Record) -> Cases:
                 yield unless(seconds <= 45, f"{seconds:.0f} s for {sends[0]}")
 
 
+def downloads_go_on(record: Record) -> Cases:
+    """Once it has begun, the download of a file that stays the same ends whole, if its backends serve ranges."""
+    for send in record.sends:
+        if send.order.kind == "download" and send.ending.get("status") == 200 and is_patient(send):
+            file = json.loads(dict(send.order.headers)["x-file"])
+            if file["serves_ranges"] and not file["seconds"]:
+                yield unless(send.answered, send)
+
+
+def is_patient(send: Send) -> bool:
+    return send.order.deadline >= DEADLINE and send.order.cancel_after is None
+
+
+def has_drawn_key(send: Send) -> bool:
+    """It is a payment's first send, with a key from the client and a token that is good."""
+    is_drawn = send.order.kind == "payment" and send.order.verb in ("keyed", "prepare")
+    return is_drawn and ["authorization", "Bearer expired"] not in send.order.headers
+
+
+def tiles_give_way(record: Record) -> Cases:
+    """Edges that are only short of CPU fail no payment, serve tiles after rides, and turn none away before it has waited."""
+    if len(starvations := record.faults("starve")) < len(record.facts["faults"]):
+        return
+    for fault in starvations:
+        sends = [send for send in record.sends if fault["start"] < send.began < fault["end"] and is_patient(send)]
+        waits: dict[str, list[float]] = {"tile": [], "ride": []}
+        for send in sends:
+            seconds = send.ending.get("head_seconds", 0)
+            if has_drawn_key(send):
+                yield unless(send.answered, send)
+            elif send.order.kind in waits:
+                waits[send.order.kind].append(seconds)
+                patience = 20 if send.order.kind == "tile" else 10
+                yield unless("status" in send.ending or seconds >= patience, f"after {seconds:.1f} s, {send}")
+        medians = {kind: round(statistics.median(seconds or [0]), 2) for kind, seconds in waits.items()}
+        yield unless(medians["tile"] > medians["ride"], f"waits of {medians}")
+
+
+def regions_stand_in(record: Record) -> Cases:
+    """While a region is down, a key that the client draws runs. Once it is replaced, so does every new key."""
+    firsts = [sends[0] for sends in record.payments.values() if is_patient(sends[0])]
+    for fault in record.faults("region", "replace the region"):
+        for send in firsts:
+            # An edge may still offer the region's shard for a moment.
+            if fault["start"] + 1 < send.began < fault["end"] and has_drawn_key(send):
+                yield unless(send.answered, send)
+    for fault in record.faults("replace the region"):
+        for send in firsts:
+            if send.began > fault["end"] + 1:
+                yield unless(not re.search("may_be_lost|wrong_ledger|ledger_down", str(send.ending)), send)
+
+
 CORRECTNESS: list[Rule] = [
     exact_requests,
     exact_responses,
     cache_is_true,
+    guards_hold,
     right_caller,
     one_ending,
     not_processed_is_true,
@@ -588,6 +709,7 @@ CORRECTNESS: list[Rule] = [
     whole_uploads,
     completed_is_true,
     replays,
+    other_shards_keep,
     absent_is_true,
     doubts_settle,
     payments_settle,
@@ -603,4 +725,14 @@ CORRECTNESS: list[Rule] = [
     some_are_answered,
     features_are_used,
 ]
-TIMING: list[Rule] = [deadlines, silence_limit, nothing_fails, payments_resume, ejections, offers_are_prompt]
+TIMING: list[Rule] = [
+    deadlines,
+    silence_limit,
+    nothing_fails,
+    payments_resume,
+    ejections,
+    offers_are_prompt,
+    downloads_go_on,
+    tiles_give_way,
+    regions_stand_in,
+]

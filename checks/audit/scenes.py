@@ -36,6 +36,7 @@ class Scene:
     # `forgetful`: the ledger loses commits, so replays are not promised. `compression`: headers shrink to a tenth.
     # `failover`: an edge is always left, so no read fails. `healthy`: backends are, until one is slowed.
     # `hasty`: the operator settles doubts under load. `patient`: phones have no silence limit, as by default.
+    # `one-shard-lost`: only a region's shard is struck, and the other keeps its commits.
     marks: tuple[str, ...] = ()
 
 
@@ -203,6 +204,46 @@ def dying_networks(faults: Faults, workload: Workload) -> Awaitable[object]:
     return asyncio.gather(losses, on_edges("take-over", "restart")(faults, workload))
 
 
+def download_faults(faults: Faults, workload: Workload) -> Awaitable[object]:
+    take_over = faults.of(faults.system.edges, "take-over")
+    strikes = faults.deal(SECONDS, *faults.of_edges(), *take_over, faults.kill_all_edges)
+    return asyncio.gather(strikes, backends(faults, workload))
+
+
+def guard_faults(faults: Faults, _: Workload) -> Awaitable[object]:
+    strikes = faults.of(faults.system.edges, "crash", "pause", "take-over", "restart")
+    return faults.deal(AIMED_SECONDS, *strikes, faults.revoke_a_key, faults.revoke_a_key)
+
+
+async def starvation(faults: Faults, _: Workload) -> None:
+    edges = faults.system.edges
+    for starved in (edges, edges[:2]):
+        await asyncio.sleep(10)
+        await faults.starve(starved, 20, 0.01)
+    await asyncio.sleep(10)
+
+
+async def crash_under_overload(faults: Faults, _: Workload) -> None:
+    edges = faults.system.edges
+    strikes = faults.deal(AIMED_SECONDS, *faults.of(edges[2:], "kill", "take-over"), *faults.of_backends())
+    await asyncio.gather(strikes, faults.starve(edges[:2], AIMED_SECONDS, 0.01))
+
+
+async def lost_region(faults: Faults, _: Workload) -> None:
+    for fault in (faults.cut_region, faults.replace_region):
+        await asyncio.sleep(15)
+        await fault()
+    await asyncio.sleep(15)
+
+
+def outages(faults: Faults, _: Workload) -> Awaitable[object]:
+    return faults.deal(0, *[faults.stop_all_nodes] * 3)
+
+
+def all_at_once(faults: Faults, workload: Workload) -> Awaitable[object]:
+    return asyncio.gather(gateway_faults(faults, workload), nodes("kill", "old-disk")(faults, workload))
+
+
 def upgrade(crashes: bool, at_once: bool = False) -> Script:
     async def script(faults: Faults, workload: Workload) -> None:
         await asyncio.sleep(15)
@@ -226,6 +267,8 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
     sparse = Habits(rest=2)
     riding = Habits(mishaps=False, rest=2, maps=True, live=True)
     driving = Habits(rest=2, subscriptions=True, outboxes=True)
+    rushing = Habits(phones=100, rest=10, pans=8, mishaps=False)
+    sharing = Setup(CITY, tcp=True, cache=True, directory=True, gateway=True, shares=True)
     tight = Setup(CITY, memory_mib=6, connection_mib=2, blocked_streams=4, table_bytes=4096)
     return {
         "steady": Scene(Setup(STEADY), restarts, GENTLE, ("calm", "compression")),
@@ -311,10 +354,19 @@ def scenes(traces: Path | None) -> dict[str, Scene]:
         "gateway": Scene(
             Setup(CITY, cache=True, settles=True, gateway=True), gateway_faults, Habits(rest=2, maps=True), ("patient",)
         ),
-        "city-cache": Scene(
-            Setup(CITY, tcp=True, cache=True, directory=True, gateway=True, shares=True),
-            gateway_faults,
-            Habits(rest=2, maps=True),
+        "city-cache": Scene(sharing, gateway_faults, Habits(rest=2, maps=True), ("patient",)),
+        "downloads": Scene(Setup(CITY, relayed=1), download_faults, Habits(rest=3, downloads=True), ("patient",)),
+        "downloads-tcp": Scene(Setup(None, relayed=1), download_faults, Habits(rest=3, downloads=True), ("patient",)),
+        "guards": Scene(replace(sharing, guards=True), guard_faults, Habits(rest=2, maps=True), ("patient",)),
+        # An edge that is stopped inside a SQLite commit would hold up the others (R39).
+        "overload": Scene(Setup(CITY, 1, workers=1), starvation, rushing, ("patient",)),
+        "overload-storm": Scene(Setup(CITY, workers=1, settles=True), crash_under_overload, rushing, ("patient",)),
+        "region": Scene(Setup(CITY, 3, regions=True), lost_region, GENTLE, ("patient", "forgetful", "one-shard-lost")),
+        "shard-outage": Scene(Setup(CITY, 1), outages, Habits(mishaps=False, rest=2), ("patient",)),
+        "everything": Scene(
+            replace(sharing, shards=3, settles=True, guards=True),
+            all_at_once,
+            replace(driving, maps=True, live=True, downloads=True),
             ("patient",),
         ),
     }

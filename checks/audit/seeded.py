@@ -1,6 +1,7 @@
 """Shows that the checker can fail: puts one violation at a time into a copy of a real record."""
 
 import json
+import math
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 
@@ -167,6 +168,20 @@ def share(control: str = "public, max-age=9", age: float = 0, purged: bool = Fal
 
 def undo_position(record: Record) -> None:
     undo_write(record, "position")
+    number_positions(record, 1, 2)
+
+
+def number_positions(record: Record, *numbers: int) -> None:
+    for send, number in zip([send for send in record.sends if send.order.kind == "position"], numbers, strict=True):
+        record.runs_of[send.order.call][1:] = []
+        record.runs_of[send.order.call][0]["headers"].append(["larkwire-order", str(number)])
+
+
+def repeat_number(record: Record) -> None:
+    for at, send in enumerate([answered(record, "ride"), answered(record, "ride", 1)]):
+        send.order = replace(send.order, kind="position", phone=0)
+        record.runs_of[send.order.call][0]["at"] = at
+    number_positions(record, 7, 7)
 
 
 def replace_newest(record: Record) -> None:
@@ -209,6 +224,70 @@ def store(*reports: Json, runs: int = 1, is_late: bool = False) -> Seed:
     return seed
 
 
+def trespass(is_hit: bool) -> Seed:
+    def seed(record: Record) -> None:
+        send = answered(record, "ride")
+        send.order = replace(send.order, kind="stranger", call="another" if is_hit else send.order.call)
+        if not is_hit:
+            send.endings = [{"outcome": "Response", "status": 401}]
+
+    return seed
+
+
+def visit(*owners: str, status: int = 200) -> Seed:
+    """With "fleet" alone, a partner is rightly let in."""
+
+    def seed(record: Record) -> None:
+        send = answered(record, "ride")
+        for run in record.runs_of[send.order.call]:
+            run["headers"] += [["x-partner", owner] for owner in owners]
+        send.order = replace(send.order, target="/h2c/maps/partners/1")
+        send.ending["status"] = status
+
+    return seed
+
+
+def download(**changes: object) -> Seed:
+    def seed(record: Record) -> None:
+        send = answered(record, "tile")
+        file = ["x-file", '{"seconds": 0, "serves_ranges": true}']
+        send.order = replace(send.order, kind="download", headers=[*send.order.headers, file])
+        send.ending.update(changes)
+
+    return seed
+
+
+def drawn_payment(record: Record) -> Send:
+    firsts = (sends[0] for sends in record.payments.values())
+    return next(send for send in firsts if rules.has_drawn_key(send) and rules.is_patient(send))
+
+
+def under(name: str, seed: Seed, end: float = math.inf) -> Seed:
+    """The scene's only fault began before every request."""
+
+    def both(record: Record) -> None:
+        record.facts["faults"] = [{"name": name, "start": 0, "end": end}]
+        for send in record.sends:  # So that the fault alone breaks no rule.
+            send.ending["head_seconds"] = 2 if send.order.kind == "tile" else 1
+        seed(record)
+
+    return both
+
+
+def fail_payment(error: str = "") -> Seed:
+    return lambda record: drawn_payment(record).ending.update(outcome="NotProcessed", error=error)
+
+
+def refuse_tile(record: Record) -> None:
+    answered(record, "tile").endings = [{"outcome": "NotProcessed", "head_seconds": 19}]
+
+
+def put_tiles_first(record: Record) -> None:
+    for send in record.sends:
+        if send.order.kind == "ride":
+            send.ending["head_seconds"] = 3
+
+
 def peak(name: str) -> Seed:
     return lambda record: record.facts["peaks"].update({name: 1e12})
 
@@ -233,6 +312,13 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.cache_is_true, "a cut body", share(broken=True)),
     (rules.cache_is_true, "another URL", share(target="/other")),
     (rules.cache_is_true, "another language", share(headers=[["accept-language", "fr"]])),
+    (rules.exact_responses, "a route's header is missing", lambda r: r.facts["setup"].update(guards=True)),
+    (rules.exact_responses, "two versions joined", download(body="0")),
+    (rules.guards_hold, "a stranger's request ran", trespass(is_hit=False)),
+    (rules.guards_hold, "a hit for a stranger", trespass(is_hit=True)),
+    (rules.guards_hold, "a partner is refused", visit("fleet", status=401)),
+    (rules.guards_hold, "a partner's own claim is passed on", visit("boss", "fleet")),
+    (rules.guards_hold, "a partner is not named", visit()),
     (rules.right_caller, "a replay to a thief", rob),
     (rules.one_ending, "no ending", lambda r: answered(r, "ride").endings.clear()),
     (rules.one_ending, "two responses", lambda r: answered(r, "ride").endings.append({})),
@@ -246,10 +332,12 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.writes_keep_order, "a write undone", undo_write),
     (rules.latest_values, "an older value last", undo_position),
     (rules.latest_values, "the newest replaced", replace_newest),
+    (rules.latest_values, "a number twice", repeat_number),
     (rules.rate_limits, "37 writes", exceed_rate),
     (rules.whole_uploads, "an upload cut", cut_upload),
     (rules.completed_is_true, "a handler stopped", leave_unfinished),
     (rules.replays, "a payment forgotten", forget),
+    (rules.other_shards_keep, "a payment forgotten", under("region is lost", forget)),
     (rules.absent_is_true, "it ran", lambda r: ask_after(r, "status", {"outcome": "StatusAbsent"})),
     (rules.doubts_settle, "a doubt stays", stay_in_doubt),
     (rules.payments_settle, "a doubt", settle([DOUBT])),
@@ -290,6 +378,9 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.survival, "a panic", lambda r: r.facts["crashed"].update(edge0=True)),
     (rules.some_are_answered, "all are refused", refuse_all),
     (rules.features_are_used, "no hit", lambda r: r.facts["setup"].update(cache=True)),
+    (rules.features_are_used, "no range", download()),
+    (rules.features_are_used, "no stranger", lambda r: r.facts["setup"].update(guards=True)),
+    (rules.features_are_used, "no edge was full", under("starve", lambda _: None)),
     (rules.deadlines, "2 s late", lambda r: answered(r, "ride").ending.update(head_seconds=32)),
     (rules.deadlines, "a late POST", lambda r: answered(r, "post").ending.update(head_seconds=60)),
     (rules.silence_limit, "32 s", black_out),
@@ -297,6 +388,12 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.nothing_fails, "a ride fails", lambda r: answered(r, "ride").ending.update(outcome="OutcomeUnknown")),
     (rules.nothing_fails, "a deadline passes, with 2 s between tunnels", miss_gap),
     (rules.payments_resume, "46 s", dawdle),
+    (rules.downloads_go_on, "one breaks off", download(outcome="OutcomeUnknown")),
+    (rules.tiles_give_way, "a payment fails", under("starve", fail_payment())),
+    (rules.tiles_give_way, "a tile is refused after 19 s", under("starve", refuse_tile)),
+    (rules.tiles_give_way, "rides wait longer than tiles", under("starve", put_tiles_first)),
+    (rules.regions_stand_in, "a drawn key fails", under("region is lost", fail_payment())),
+    (rules.regions_stand_in, "a new key is refused", under("replace the region", fail_payment("may_be_lost"), end=1)),
 ]
 
 

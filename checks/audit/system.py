@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from pathlib import Path
 
+from guards import AREAS, Guards
 from record import Json
 from relay import Relay
 
@@ -26,6 +27,8 @@ PATIENCE = 180
 EDGES, BACKENDS = 3, 3
 # What a gateway's routes put before each path.
 REWRITE = "/v2"
+# What guarded edges put in each response, and take out of it.
+FRAME_OPTIONS, HIDDEN = ["x-frame-options", "DENY"], "x-empty"
 EDGE, LINK, ADMIN, BACKEND, GATHERER, CELLULAR = 21001, 21002, 21003, 21004, 21005, 21006
 
 
@@ -136,6 +139,11 @@ class Setup:
     gateway: bool = False
     # The edges of the directory are in one city, and share their caches.
     shares: bool = False
+    # Some maps are behind guards, and routes change their responses' headers.
+    guards: bool = False
+    # The first shard and edge are in one region, and the rest in another. The third shard is a spare.
+    regions: bool = False
+    workers: int = 2
 
 
 class System:
@@ -153,6 +161,9 @@ class System:
         self.rate_limit = setup.rate_limit
         self.fronts = [Relay() for _ in range(EDGES)]
         self.behind = Relay()
+        # Stands for the DNS names of the second region's servers.
+        self.names = Relay()
+        self.guards = Guards(folder) if setup.guards else None
         self.ledger = [str(folder / "ledger.db")]
         self.shards_in_use = 1 if setup.released else max(setup.shards, 1)
         self.peaks: dict[str, float] = {}
@@ -198,6 +209,8 @@ class System:
         await run("openssl", *request.split(), *extensions.split(), *files)
         if setup.shards:
             self.ledger = (await self.cluster("up", "--shards", setup.shards, "--owner", os.getpid())).split()
+            if setup.regions:
+                await self.place_shards()
             program = (self.released if setup.released else self.new).larkwire
             await run(program, "ledger", "init", *(f"--ledger={url}" for url in self.ledger[: self.shards_in_use]))
         if setup.gatherers:
@@ -236,6 +249,15 @@ class System:
         for process in [*self.backends, *self.links, *self.cellular_links, *self.edges, *self.gatherers]:
             await process.start()
 
+    async def place_shards(self) -> None:
+        for url, region in zip(self.ledger, ("eu", "us", "us"), strict=True):
+            primary = url.replace("//larkwire:", "//postgres:") + "&target_session_attrs=read-write"
+            await run("psql", primary, f"--command=ALTER DATABASE larkwire SET larkwire.region = '{region}'")
+        account, hosts, database = split_url(self.ledger[1])
+        names = [await self.names.add(self.host(EDGES), host) for host in hosts]
+        self.ledger[1] = f"{account}@{','.join(names)}/{database}"
+        self.shards_in_use = 2
+
     async def configure(self, index: int) -> None:
         setup, host = self.setup, self.host(index)
         backends = [f"{self.host(backend)}:{BACKEND}" for backend in self.members]
@@ -250,7 +272,7 @@ class System:
             admin = "{host}:{ADMIN}"
             cert = "cert.pem"
             key = "key.pem"
-            workers = 2
+            workers = {setup.workers}
             key_retention = "{setup.retention}"
             access_log = {json.dumps(index == 0)}
             memory_budget = "{setup.memory_mib}MiB"
@@ -263,6 +285,8 @@ class System:
             text += f'http3.idle_timeout = "{setup.idle_timeout}"\n'
         if setup.directory:
             text += f'directory = "edges.txt"\nlisted_as = "{host}:{LINK}"\n'
+        if setup.regions:
+            text += f'region = "{"us" if index else "eu"}"\n'
         if setup.shares:
             text += "share_cache = true\n"
         if setup.cache:
@@ -276,14 +300,24 @@ class System:
         more += "hedge = true\nbackend_is_direct = true\n"
         if setup.gateway:
             more += 'compress = true\nrequest_headers = { set = { x-asked-for = "${target}" } }\n'
+        if setup.guards:
+            name, value = FRAME_OPTIONS
+            more += f'response_headers = {{ set = {{ {name} = "{value}" }}, remove = ["{HIDDEN}"] }}\n'
         if self.rate_limit:
             more += f'rate_limit = {{ requests = {self.rate_limit}, per = "1s", by = "address", writes_only = true }}\n'
         for pool, other in (("http", "h2c"), ("h2c", "http")):
             canary = f'[[route.canary]]\npool = "{other}"\npercent = {self.canary_percent}\n'
             rest = more + f'settle_path = "/{pool}/settle"\n' * setup.settles + canary * bool(self.canary_percent)
-            for path, requires_key in ((f"/{pool}", "false"), (f"/{pool}/pay", "true")):
+            routes = {f"/{pool}": "require_key = false", f"/{pool}/pay": "require_key = true"}
+            if setup.guards:
+                routes |= {f"/{pool}/maps/{area}": guard for area, guard in AREAS.items()}
+                text += f'[[route]]\npath = "/{pool}/maps/closed"\nrespond = {{ status = 404 }}\n'
+                # A second way to every area.
+                maps = f"{REWRITE * setup.gateway}/{pool}/maps"
+                text += f'[[route]]\npath = "/{pool}/public"\npool = "{pool}"\nrewrite_prefix = "{maps}"\n{rest}'
+            for path, guard in routes.items():
                 rewrite = f'rewrite_prefix = "{REWRITE}{path}"\n' * setup.gateway
-                text += f'[[route]]\npath = "{path}"\npool = "{pool}"\nrequire_key = {requires_key}\n{rewrite}{rest}'
+                text += f'[[route]]\npath = "{path}"\npool = "{pool}"\n{guard}\n{rewrite}{rest}'
         (self.folder / f"edge{index}.toml").write_text(text)
 
     async def ask_admin(self, index: int, request: str) -> str:
@@ -291,6 +325,10 @@ class System:
         with contextlib.closing(writer):
             writer.write(f"{request} HTTP/1.0\r\n\r\n".encode())
             return (await reader.read()).decode()
+
+    async def shards_up(self, index: int) -> int:
+        metrics = await self.ask_admin(index, "GET /metrics")
+        return len(re.findall(r"^larkwire_ledger_shard_up.* 1$", metrics, re.MULTILINE))
 
     async def watch(self) -> None:
         """Keeps the peaks of each edge's gauges and of its resident memory, and the last value of its counters."""

@@ -11,6 +11,7 @@ from dataclasses import asdict, dataclass, replace
 from typing import Any
 
 import doubts
+import guards
 from commands import Commands
 from phones import Phones
 from record import DEADLINE, Fields, Json, Order, Plan, Send
@@ -56,6 +57,10 @@ class Habits:
     subscriptions: bool = False
     outboxes: bool = False
     launches: bool = False
+    # Phones download files that take seconds. Some change meanwhile, and some backends serve no ranges.
+    downloads: bool = False
+    # Phones load so many times as many tiles.
+    pans: float = 1
     deadline: float = DEADLINE
 
 
@@ -83,7 +88,7 @@ class Workload:
         return sorted(sends + self.commands.sends, key=lambda send: send.began)
 
     async def during(self, faults: Awaitable[None]) -> None:
-        habits = [(self.tiles, 5.0), (self.ride, 0.6), (self.post, 1.0), (self.pay, 0.5)]
+        habits = [(self.tiles, 5.0 / self.habits.pans), (self.ride, 0.6), (self.post, 1.0), (self.pay, 0.5)]
         if self.habits.floods:
             habits += [(self.flood, 8.0), (self.hoard, 15.0)]
         if self.habits.slow_endpoints:
@@ -94,6 +99,10 @@ class Workload:
             habits += [(self.position, 0.15), (self.listen, 4.0)]
         if self.habits.launches:
             habits += [(self.launch, 1.0)]
+        if self.habits.downloads:
+            habits += [(self.download, 3.0)]
+        if self.system.guards:
+            habits += [(self.visit, 0.2), (self.trespass, 0.2)]
         async with self.tasks:
             for phone in range(self.habits.phones):
                 if self.habits.subscriptions:
@@ -208,6 +217,33 @@ class Workload:
         if self.system.setup.gateway and self.chance(60):
             order = with_header(order, "accept-encoding", "gzip")
         await self.send(replace(order, target=order.target.partition("?")[0]))
+
+    def at_a_guard(self, kind: str, phone: int, method: str, path: str, credentials: Fields) -> Order:
+        """Whatever a backend gives, the cache may keep."""
+        extra = [["x-cache-control", "public, max-age=2"], ["accept-language", "en"], *credentials]
+        if self.chance(30):
+            extra.append([self.random.choice(sorted(guards.CLAIMS)), "boss"])
+        order = self.order(kind, phone, method, path, Plan(900, wait=self.random.choice([0, 200])), *extra)
+        return replace(order, headers=order.headers[1:], target=order.target.partition("?")[0])
+
+    async def visit(self, phone: int) -> None:
+        assert self.system.guards
+        area, credentials = self.system.guards.right(self.random)
+        await self.send(self.at_a_guard("map", phone, "GET", f"maps/{area}/{self.random.randrange(3)}", credentials))
+
+    async def trespass(self, phone: int) -> None:
+        """Asks for the maps that visitors have just loaded, or writes to them."""
+        assert self.system.guards
+        area, credentials = self.system.guards.wrong(self.random)
+        method = self.random.choice(["GET", "GET", "GET", "POST"])
+        await self.send(self.at_a_guard("stranger", phone, method, guards.spell(area, self.random), credentials))
+
+    async def download(self, phone: int) -> None:
+        draw = self.random
+        size = draw.randint(300_000, 800_000)
+        plan = Plan(size, same=size, named=0, chunked=int(self.chance(30)), gap=30)
+        file = json.dumps({"seconds": draw.choice([0, 0, 8]), "serves_ranges": self.chance(75)})
+        await self.send(self.order("download", phone, "GET", f"files/{phone}", plan, ["x-file", file]))
 
     async def position(self, phone: int) -> None:
         plan = Plan(20, wait=self.random.choice([0, 0, 50, 400]))

@@ -26,6 +26,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
 use crate::attempts::Attempts;
+use crate::files::Versions;
 use crate::mailbox;
 use crate::record::{fields, now, sha256};
 
@@ -81,7 +82,7 @@ fn write(mut record: &File, line: &Value) -> std::io::Result<()> {
 
 /// The header `x-plan` says what to do: see `Plan` in `checks/audit/record.py`.
 /// With `x-cache-control`, the response has that `cache-control`, varies by language, sets no cookie
-/// and has a type that an edge may compress.
+/// and has a type that an edge may compress. With `x-file`, it has versions.
 async fn answer(
     request: Request<Incoming>,
     record: Arc<File>,
@@ -105,6 +106,9 @@ async fn answer(
 
     let mut hasher = DefaultHasher::new();
     head.headers.get("x-call").hash(&mut hasher);
+    let file = head.headers.get("x-file").map(|it| serde_json::from_slice::<Versions>(it.as_bytes()));
+    let file = file.transpose()?;
+    file.as_ref().map(Versions::current).hash(&mut hasher);
     let (call, run) = (hasher.finish(), rand::random::<u64>());
     let mut body = vec![0; plan["size"] as usize];
     let (same, fresh) = body.split_at_mut(plan["same"].min(plan["size"]) as usize);
@@ -151,6 +155,9 @@ async fn answer(
         headers.insert("content-type", HeaderValue::from_static("application/x-protobuf"));
         headers.insert("cache-control", control.clone());
         headers.insert("vary", HeaderValue::from_static("accept-language"));
+    }
+    if let Some(file) = file {
+        file.cut(&head.headers, &mut response, &mut body)?;
     }
 
     let text = |name| head.headers.get(name).and_then(|value| value.to_str().ok());

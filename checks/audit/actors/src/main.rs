@@ -2,6 +2,7 @@
 
 mod attempts;
 mod backend;
+mod files;
 mod mailbox;
 mod networks;
 mod phones;
