@@ -58,6 +58,7 @@ async fn nothing_is_lost_if_the_standbys_stop_during_a_failover_and_an_old_prima
     run.cluster(&["start", &primary]).await;
     run.cluster(&["start", &standbys[0]]).await;
     run.survive(&["start", &standbys[1]]).await;
+    run.until_healthy().await;
     run.check().await;
 }
 
