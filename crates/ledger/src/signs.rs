@@ -16,10 +16,11 @@ const OF_A_COPY: i64 = 0xc0_b1ed;
 const MARK: i64 = 0xff_ffff;
 
 pub(crate) const IS_A_COPY: &str = "the ledger has been copied or moved, so it refuses earlier handles that it has no record \
-    of. Undated keys wait until you have stopped the original for good and run `larkwire ledger identity --accept-loss`";
+    of. Undated keys wait until you have stopped the original for good and run `larkwire ledger identity --accept-loss`. \
+    If the original took payments after this copy was made, first give their keys to `larkwire ledger import`, or they can run again";
 pub(crate) const MAY_BE_A_BACKUP: &str = "the ledger ended uncleanly over an hour ago, as a restored backup would have, so \
-    undated keys wait. If it was restored, run `larkwire ledger identity --change`. Then, or if it was only down, run \
-    `larkwire ledger identity --accept-loss`";
+    undated keys wait. If it was restored, run `larkwire ledger identity --change`, and give `larkwire ledger import` the \
+    keys that the backends have paid. Then, or if it was only down, run `larkwire ledger identity --accept-loss`";
 
 /// The assignments that declare a copy's loss in the table `ledger`. A loss that was open already may concern other
 /// shards, so it does not pass for a copy's.

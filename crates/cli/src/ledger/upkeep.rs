@@ -11,7 +11,8 @@ use serde_json::json;
 use super::Line;
 
 pub(super) const AFTER_LOSSES: &str = "Commits were lost, or the ledger is a copy or may be a backup. So new keys of \
-    third-party clients, and those that apps choose, are refused until you run `larkwire ledger identity --accept-loss`.";
+    third-party clients, and those that apps choose, are refused. First give `larkwire ledger import` the keys that the \
+    backends have paid, or those that the ledger lacks can run again. Then run `larkwire ledger identity --accept-loss`.";
 
 #[derive(clap::Subcommand)]
 pub(super) enum Command {
@@ -24,8 +25,7 @@ pub(super) enum Command {
         #[arg(long, requires = "change")]
         shard: Vec<usize>,
         /// After a loss, a move or a long unclean stop, let third-party clients, and apps that choose their own keys, pay
-        /// again. Their retries of lost keys then run twice. This also states that no edge can pay at a store that was
-        /// replaced or copied
+        /// again. Their retries of lost keys then run twice. This also states that no edge can pay at a store that was replaced or copied
         #[arg(long, conflicts_with = "change")]
         accept_loss: bool,
         #[arg(long, hide = true)]

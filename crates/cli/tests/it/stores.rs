@@ -135,7 +135,8 @@ async fn two_lost_shards_are_replaced_together() {
     operate(&stage, &[a, b, c], "init").await.unwrap();
     let run = async |words| operate(&stage, &[a, d, e], words).await;
     assert!(run("join --replace 1").await.unwrap_err().contains("--replace 2"));
-    assert!(run("join --replace 1 --replace 2").await.unwrap().contains("--accept-loss"));
+    let said = run("join --replace 1 --replace 2").await.unwrap();
+    assert!(said.split_once("--accept-loss").unwrap().0.contains("ledger import"), "{said}");
     assert!(run("identity --json").await.unwrap().contains(r#""lost_shards":[1,2]"#));
     assert!(run("identity --old-stores-stopped").await.unwrap_err().contains("no timer"));
     assert!(!run("identity --accept-loss").await.unwrap().contains("--accept-loss"));

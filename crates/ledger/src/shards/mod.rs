@@ -132,7 +132,8 @@ impl Shards {
                 troubles.extend(layout.lost_shards().into_iter().map(|shard| {
                     format!(
                         "shard {shard} has lost commits, is a copy or may be a backup, so it refuses apps' own keys and those \
-                         with no stamp until `larkwire ledger identity --accept-loss`"
+                         with no stamp until `larkwire ledger identity --accept-loss`. Before that, `larkwire ledger import` \
+                         keeps the paid keys that it lacks from running again"
                     )
                 }));
                 if self.drivers.len() > 1 && layout.noticed_losses().next().is_some() {

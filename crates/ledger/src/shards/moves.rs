@@ -92,7 +92,8 @@ pub(super) async fn spread(stores: &mut Stores) -> Result<(), Error> {
 async fn check_no_loss(stores: &mut Stores) -> Result<(), Error> {
     match stores.on_all(&[]).await?.iter().position(|view| view.is_lost) {
         Some(shard) if Safeguard::MovedLoss.holds() => Err(Error::Unusable(format!(
-            "shard {shard} has lost commits; once no lost payment is retried any more, run `larkwire ledger identity --accept-loss`"
+            "shard {shard} has lost commits; give `larkwire ledger import` the keys that the backends have paid, \
+             and then run `larkwire ledger identity --accept-loss`"
         ))),
         _ => Ok(()),
     }
