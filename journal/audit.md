@@ -182,3 +182,32 @@ It found no new bug, though 2 of its 37 scenes failed on one call each. In one i
 ## With the gateway and the shared cache
 
 26 of the 63 scenes ran on the programs of b68cc702, in the dev profile and on a busy machine: 12 with seed 5 and 14 with seed 6. All passed at the first try. None of 35,201 payments ran twice, and each of 249,105 requests ended once. The other 37 scenes were not run on that commit.
+
+## For 0.6.0
+
+Another model, which wrote none of the product, compared the promises with the manual again. No scene had a download that goes on, a guard, an edge that is short of CPU or a lost region, and none had all the new features at once. Eight scenes and five rules were added.
+
+**The 63 older scenes** ran on a release build of 538281f2 with seed 601, six at once on ten cores that the new scenes shared. That run **failed**, in five scenes. None of 102,086 payments ran twice, each of 736,874 requests ended once, and all 105 seeded violations were caught.
+
+| Scenes | What broke | Reason |
+| --- | --- | --- |
+| `shard-laggard`, `shard-storm` | `replays`, 3 times | F1272. Each receipt came just over 2 s after its run, and its edge was then killed. The rule is unchanged, and now names that bug |
+| `crowd`, `pressure` | `deadlines`, 3,445 times | The cores were full. In the cases that were read, the phones waited for a CPU for about as long as they were late |
+| `crowd` | `doubts_have_causes`, once | The response broke off as planned, but its run came 22 s after the claim, and so outside the rule's window. The audit's own process, which has a relay to the backends, was starved then |
+| `drivers-take-overs` | `offers_are_prompt`, 45 times | All ten subscriptions stalled and went on at the same instants, while the audit's process, which reads them, waited for a CPU |
+
+Linux shares CPUs out by session. Each server had a session of its own, and all the scenes' players had one between them, so they starved first. Each now has its own. With that, the same seed and only three scenes on those cores, the last three scenes passed. The first run stands as the result.
+
+**`guards` found F2840.** A path that a route had closed stayed open through a second rewrite, if the route around it rewrote too. Strangers got 200 nine times. With the fix, the eight new scenes passed on cf6d68e1 with seed 602.
+
+### Wrong guesses
+
+- *A starved edge answers payments sooner than tiles.* It starts them sooner, but a payment then takes several more steps. With each edge running for 1 ms in 50, median waits were 0.38 s for rides, 0.66 s for tiles and 0.96 s for payments. `tiles_give_way` failed twice on that comparison while it was being written. It now compares rides with tiles, and demands only an answer for each payment.
+- *The usual mix of requests will do for overload.* A fifth of it is payments, which then queued for the ledger for 2 to 7 s. The scene now overloads with tiles. It also uses PostgreSQL, since an edge that is stopped inside a SQLite commit holds up the others (R39).
+
+### Tests that changed
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The ledger's `lose` | It kills several nodes at one instant, where it killed one after another | Justified. Failovers now begin within that gap, so the tests no longer had the case that they name. No limit or assertion changed |
+| `old_disks`, standbys stop during a failover | New, to keep the staggered kills | It had dropped the wait for a healthy shard, and has it again. The scene `shard-outage` also demands that, with gaps of up to 1.5 s |
