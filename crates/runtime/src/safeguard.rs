@@ -48,6 +48,12 @@ safeguards! {
     UnnamedError,
     /// A rewritten path must pass the guards of the routes that own it.
     OwnersGuards,
+    /// A route with `api_keys` refuses a request that has none of them.
+    ApiKey,
+    /// The same for `passwords`.
+    Password,
+    /// A file that a route closes is closed by each of its names.
+    ClosedFile,
     /// No client's header passes for a verified claim.
     ForgedClaim,
     /// The cache stores only what is marked as shareable.

@@ -19,6 +19,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use larkwire_runtime::safeguard::Safeguard;
+
 use crate::config::Hosts;
 use crate::paths::{
     after_authority, after_scripts, has_prefix, loosest_reading, other_readings, rewrite, without_script,
@@ -137,7 +139,7 @@ impl Table {
         }
         let route = found?.ok_or(Fault::NoRoute)?;
         let mut choice = Choice { route: route.id, ..Choice::default() };
-        if route.action == Action::Files {
+        if route.action == Action::Files && Safeguard::ClosedFile.holds() {
             self.check_file_is_open(route, host, path)?;
         }
         if !route.forwards() {

@@ -87,10 +87,10 @@ impl Call {
     ) -> Rc<Self> {
         let id = world().calls.borrow().len();
         let login = app.login();
-        let request = request
-            .header(CALL, id)
-            .header("x-request-id", id)
-            .header("authorization", &*login.authorization);
+        let mut request = request.header(CALL, id).header("x-request-id", id);
+        if request.headers_ref().is_none_or(|headers| !headers.contains_key("authorization")) {
+            request = request.header("authorization", &*login.authorization);
+        }
         let mut request = request.body(body).expect("the request is valid");
         app.add_headers(request.headers_mut());
         if one_in(10) {

@@ -3,8 +3,12 @@
 //! Each start or reload picks a version, which is both the prefix that paths are given and a header. So a payment's retry
 //! often meets other steps than its first attempt did.
 
+use std::fs;
+
 use http::request::Parts;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
+
+use larkwire::client::REPLAY_LIMIT;
 
 use crate::story::{self, WORLD};
 use crate::world::world;
@@ -18,6 +22,47 @@ const FORGED: [(&str, &str); 4] =
 /// Ways to paths that no phone may reach.
 pub(crate) const FENCED: [&str; 6] =
     ["/fenced/a", "/fenced.json", "/open/fenced/a", "/open/%66enced", "/open/shut/a", "/moved"];
+
+pub(crate) const OPEN_FILE: &str = "/static/open.bin";
+/// The names of a file that no phone may get.
+pub(crate) const CLOSED_FILE: [&str; 3] = ["/static/index.html", "/static/%69ndex.html", "/static"];
+pub(crate) const LOCKS: [Lock; 2] = [
+    Lock { path: "/partners", header: "x-api-key", right: "key-1", wrong: "key-2" },
+    // These are `ann:one` and `ann:two`.
+    Lock {
+        path: "/staff",
+        header: "authorization",
+        right: "Basic YW5uOm9uZQ==",
+        wrong: "Basic YW5uOnR3bw==",
+    },
+];
+
+/// A route that asks for a secret in a header.
+#[derive(Clone, Copy)]
+pub(crate) struct Lock {
+    pub(crate) path: &'static str,
+    pub(crate) header: &'static str,
+    pub(crate) right: &'static str,
+    pub(crate) wrong: &'static str,
+}
+
+/// Writes the files that [`tables`] names.
+pub(crate) fn write_files() {
+    fs::create_dir("static").expect("the folder can be written in");
+    for (name, content) in [
+        ("api-keys", &b"key-1"[..]),
+        ("passwords", b"ann:{PLAIN}one"),
+        (&OPEN_FILE[1..], &open_file()),
+        (&CLOSED_FILE[0][1..], b"secret"),
+    ] {
+        fs::write(name, content).expect("the folder can be written in");
+    }
+}
+
+/// It is so long that only a range can continue it.
+pub(crate) fn open_file() -> Vec<u8> {
+    (0..REPLAY_LIMIT as u32 / 3).flat_map(u32::to_le_bytes).collect()
+}
 
 /// For each route that calls use.
 pub(crate) fn route_lines(version: Option<u8>, path: &str) -> String {
@@ -35,8 +80,20 @@ pub(crate) fn claim_header(version: Option<u8>) -> String {
 pub(crate) fn tables(version: Option<u8>, host: &str) -> String {
     let Some(version) = version else { return String::new() };
     let route = |path| format!("[[route]]\nhost = '{host}'\npool = 'main'\npath = '{path}'");
+    let [partners, staff] =
+        LOCKS.map(|lock| format!("{}\n{}", route(lock.path), route_lines(Some(version), lock.path)));
     format!(
-        "{}
+        "{partners}
+        api_keys = {{ file = '../api-keys' }}
+        {staff}
+        passwords = '../passwords'
+        {}
+        files = '../static'
+        [[route]]
+        host = '{host}'
+        exact_path = '{}'
+        respond = {{ status = 404 }}
+        {}
         allow_from = ['192.0.2.0/24']
         {}
         rewrite_prefix = '/'
@@ -48,6 +105,8 @@ pub(crate) fn tables(version: Option<u8>, host: &str) -> String {
         methods = ['GET', 'POST', 'PUT', 'PATCH', 'DELETE']
         cors = {{ origins = ['https://*.app.test'] }}
         request_headers = {{ set = {{ {VERSION} = '{version}' }} }}",
+        route("/static"),
+        CLOSED_FILE[0],
         route("/fenced"),
         route("/open"),
         route("/shut"),

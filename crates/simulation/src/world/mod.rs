@@ -103,6 +103,7 @@ impl World {
         let issuer = Issuer::new();
         fs::write(users::KEY_FILE, issuer.key_set()).expect("the folder can be written in");
         caching::Caching::write_directories();
+        gateway::write_files();
         let world = Self {
             kinds: draw::some_of(requests::ALL),
             keys: Keys::new(),

@@ -5,6 +5,7 @@ mod downloads;
 mod events;
 mod files;
 mod latest;
+mod members;
 mod modes;
 pub(crate) mod payment;
 mod plain;
@@ -88,7 +89,10 @@ pub(crate) async fn run_app(app: App) {
     }
     payment::resume_all(&app);
     spawn_local(payment::outbox::keep_sending(app.clone()));
-    let kinds = [&world().kinds[..], &[PAYMENT]].concat();
+    let mut kinds = [&world().kinds[..], &[PAYMENT]].concat();
+    if world().settings.has_steps && one_in(2) {
+        kinds.push(|app| members::visit(app).boxed_local());
+    }
     let longest_gap = pick(&[600, 2000, 2000, 12_000]);
     loop {
         sleep(up_to(longest_gap)).await;
