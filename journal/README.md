@@ -194,6 +194,7 @@ They have a ★ in the tables below.
 | [ledger-migration](ledger-migration.md) | How are earlier edges shut out, with a pause that does not depend on the ledger's size? |
 | [upgrade-order](upgrade-order.md) | In which order should a fleet take the migration? |
 | [ledger-format-3](ledger-format-3.md) | How does the next migration shut 0.5.0's programs out? |
+| [upgrade-from-0.5.0](upgrade-from-0.5.0.md) | What happens when a loaded fleet follows the upgrade's runbook, goes back, or takes the wrong order? |
 | [ledger-scale](ledger-scale.md) | Can one primary serve 400 edges? |
 | [ledger-commit-cost](ledger-commit-cost.md) | Why do 10,000 payments a second wait so long? |
 | [ledger-gatherer](ledger-gatherer.md) | Can 400 edges share their commits? |
