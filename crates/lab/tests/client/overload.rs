@@ -2,20 +2,27 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures_util::future::join_all;
 use http::{Request, Response};
 use larkwire::payment::Verdict;
 use larkwire::server::Allowance;
-use larkwire::{Body, Outcome};
+use larkwire::{Body, Error, Outcome, Timeouts};
+use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
 use crate::refusals::refusal;
-use crate::retries::rejected;
+use crate::retries::{interactive, rejected};
 use crate::world::{Phone, Visit, World, get, ok, pass, unkeyed_post};
 
 fn at(path: &str) -> Request<Body> {
     let mut request = get();
     *request.uri_mut() = format!("https://{}{path}", request.uri().authority().unwrap()).parse().unwrap();
+    request
+}
+
+fn bulk(mut request: Request<Body>) -> Request<Body> {
+    request.headers_mut().insert("priority", "u=5".parse().unwrap());
     request
 }
 
@@ -145,36 +152,97 @@ async fn phones_leave_a_full_edge_only_for_one_that_shows_room_and_not_all_at_on
     }
 }
 
+/// How an edge names a ration. One of 0.5.0 gives a percentage.
+const RATIONS: [&str; 2] = ["?1", "25"];
+
 /// An edge that names a ration until so many seconds from now, and meanwhile takes 2 s for each answer.
 async fn rationed_phone(seconds: u64) -> (World, Phone) {
+    phone_under(RATIONS[0], seconds).await
+}
+
+async fn phone_under(ration: &'static str, seconds: u64) -> (World, Phone) {
     let ends = Instant::now() + Duration::from_secs(seconds);
     let world = World::new(1, move |_, _| async move {
         if Instant::now() >= ends {
             return ok();
         }
         pass(2000).await;
-        Response::builder().header("larkwire-shedding", "?1").body(Body::empty()).unwrap()
+        Response::builder().header("larkwire-shedding", ration).body(Body::empty()).unwrap()
     });
     let phone = world.connected_phone().await;
     phone.fetch(unkeyed_post()).await.unwrap().unwrap();
     (world, phone)
 }
 
-#[tokio::test(start_paused = true)]
-async fn under_a_ration_requests_leave_as_others_are_answered_and_the_rest_end_as_not_processed() {
-    let (world, phone) = rationed_phone(1000).await;
-    let rides = Vec::from_iter((0..100).map(|_| phone.fetch(unkeyed_post())));
-    pass(1900).await;
-    assert_eq!(world.seen().len() - 1, 4);
+/// Waits for the ends of `fetches`, and gives how many were answered. No other may have reached the edge, or end in doubt.
+async fn answered_of(world: &World, fetches: Vec<JoinHandle<Result<Bytes, Error>>>) -> usize {
     let mut answered = 0;
-    for ride in join_all(rides).await {
-        match ride.unwrap() {
+    for fetched in join_all(fetches).await {
+        match fetched.unwrap() {
             Ok(_) => answered += 1,
             Err(error) => assert_eq!(error.outcome(), Outcome::NotProcessed),
         }
     }
+    pass(10_000).await;
     assert_eq!(world.seen().len() - 1, answered);
-    assert!((30..45).contains(&answered), "one for each 2 s of their deadline, and not {answered}");
+    answered
+}
+
+#[tokio::test(start_paused = true)]
+async fn under_a_ration_requests_leave_as_others_are_answered_and_the_rest_end_as_not_processed() {
+    let kinds: [fn() -> Request<Body>; 3] = [unkeyed_post, || interactive(get()), || bulk(unkeyed_post())];
+    for (ration, request) in RATIONS.into_iter().flat_map(|ration| kinds.map(|kind| (ration, kind))) {
+        let (world, phone) = phone_under(ration, 1000).await;
+        let fetches = Vec::from_iter((0..100).map(|_| phone.fetch(request())));
+        pass(1900).await;
+        assert_eq!(world.seen().len() - 1, 4);
+        let answered = answered_of(&world, fetches).await;
+        assert!((30..45).contains(&answered), "one for each 2 s of their deadline, and not {answered}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_has_no_time_to_wait_for_a_ration_ends_as_not_processed_and_never_arrives() {
+    for ration in RATIONS {
+        let (world, phone) = phone_under(ration, 1000).await;
+        let mut fetches = Vec::new();
+        for _ in 0..100 {
+            let mut read = get();
+            read.extensions_mut().insert(Timeouts { head: Duration::from_secs(5), ..Timeouts::default() });
+            fetches.push(phone.fetch(read));
+            pass(500).await;
+        }
+        let answered = answered_of(&world, fetches).await;
+        assert!((25..35).contains(&answered), "one for each 2 s, and not {answered}");
+    }
+}
+
+/// The phone has seen no burst before, so it takes the first three for interactive.
+#[tokio::test(start_paused = true)]
+async fn a_first_burst_with_no_priority_keeps_within_a_ration_too() {
+    for ration in RATIONS {
+        let (world, phone) = phone_under(ration, 1000).await;
+        let fetches = Vec::from_iter((0..100).map(|_| phone.fetch(get())));
+        pass(1900).await;
+        assert!(world.seen().len() - 1 <= 4, "{}", world.seen().len());
+        assert_eq!(answered_of(&world, fetches).await, 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn most_of_a_burst_with_no_priority_never_reaches_an_edge_that_has_no_time_for_bulk() {
+    for ration in RATIONS {
+        let world = World::new(1, move |_, request: Request<Body>| async move {
+            if !request.extensions().get::<Allowance>().unwrap().profile().is_interactive() {
+                return rejected();
+            }
+            Response::builder().header("larkwire-shedding", ration).body(Body::empty()).unwrap()
+        });
+        let phone = world.connected_phone().await;
+        phone.fetch(get()).await.unwrap().unwrap();
+        join_all((0..100).map(|_| phone.fetch(get()))).await;
+        assert!(world.seen().len() < 35, "{}", world.seen().len());
+    }
 }
 
 #[tokio::test(start_paused = true)]
