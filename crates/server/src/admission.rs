@@ -144,6 +144,8 @@ impl Resources {
         let fixed = self.budget.fixed().min(used);
         stats.memory_reserved += fixed as u64;
         stats.memory_lent += (used - fixed) as u64;
+        let percent = fixed.saturating_mul(100) / self.budget.limit().max(1);
+        stats.most_reserved_percent = stats.most_reserved_percent.max(percent as u16);
     }
 
     pub(super) fn count_shed(&self, interactive: bool) {

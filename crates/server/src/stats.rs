@@ -61,6 +61,8 @@ pub struct Stats {
     pub memory_reserved: u64,
     /// The part of it that running requests, unread data and unacknowledged data hold.
     pub memory_lent: u64,
+    /// The greatest share of its own budget that any worker's connections hold just by being open, in percent.
+    pub most_reserved_percent: u16,
 
     /// Response headers before and after compression.
     pub header_bytes: HeaderBytes,

@@ -12,7 +12,7 @@ use crate::kernel::{self, Machine};
 use crate::story::{self, WORLD};
 use crate::world::requests::payment;
 use crate::world::settings::Settling;
-use crate::world::{CALM_AT, World, requests, world};
+use crate::world::{CALM_AT, World, memory, requests, world};
 
 /// How long the calm may last. An edge's longest wait is a minute, and a call's is 75 s.
 const PATIENCE: Duration = Duration::from_secs(400);
@@ -27,7 +27,7 @@ pub(crate) fn play(seed: u64) {
     Machine::named("world".into()).spawn(async {
         World::make();
         note!(WORLD, "{:?}", world().settings);
-        spawn_local(lose_patience());
+        let patience = spawn_local(lose_patience());
         start().await;
         faults::play().await;
         note!(WORLD, "the faults have ended");
@@ -40,6 +40,8 @@ pub(crate) fn play(seed: u64) {
         wait_for_all().await;
         world().keys.check_edges().await;
         world().homes.check();
+        patience.abort();
+        memory::check_for_leaks().await;
         story::pass()
     });
     kernel::run()

@@ -15,6 +15,7 @@ use crate::draw::{below, one_in, spell};
 use crate::kernel::{self, Machine, Process};
 use crate::story::{self, WORLD};
 use crate::world::crowd::Crowd;
+use crate::world::memory::Memory;
 use crate::world::net::datagrams::Inbox;
 use crate::world::net::{EdgeNetwork, Node};
 use crate::world::settings::{Build, Rules};
@@ -33,8 +34,7 @@ pub(crate) struct Edge {
     pub(crate) purge_list: purges::Copy,
     /// The admin address of the process that began to serve last.
     pub(crate) admin: Cell<Option<SocketAddr>>,
-    /// How many connections its processes have had no memory for, as of their last looks.
-    pub(crate) refusals: Cell<u64>,
+    pub(crate) memory: Memory,
     /// To each process that has started to serve, the newest last.
     signals: RefCell<Vec<mpsc::UnboundedSender<Signal>>>,
     /// The process that the service manager watches: the one that it has started, or the last that has taken over.
@@ -71,7 +71,7 @@ impl Edge {
             crowd: Crowd::default(),
             purge_list: purges::Copy::default(),
             admin: None.into(),
-            refusals: 0.into(),
+            memory: Memory::default(),
             signals: RefCell::default(),
             main: None.into(),
             has_been_left: false.into(),
@@ -162,7 +162,7 @@ impl Edge {
         };
         tokio::select! {
             () = serve => {}
-            () = watch_bounds(&edge, &build, &self.crowd, &self.refusals) => {}
+            () = watch_bounds(&edge, &build, &self.crowd, &self.memory) => {}
         }
     }
 
@@ -177,15 +177,12 @@ impl Edge {
     }
 }
 
-async fn watch_bounds(edge: &larkwire_edge::Edge, build: &Build, crowd: &Crowd, refusals: &Cell<u64>) {
-    let mut counted = 0;
+async fn watch_bounds(edge: &larkwire_edge::Edge, build: &Build, crowd: &Crowd, memory: &Memory) {
     let mut looks = interval(LOOK_EVERY);
     looks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         looks.tick().await;
         let stats = edge.stats();
-        refusals.set(refusals.get() + stats.refused_connections - counted);
-        counted = stats.refused_connections;
         crowd.check([stats.bulk_held_back_percent, stats.held_back_percent], stats.lag);
         let bounds = [
             ("blocked streams", stats.blocked_streams_peak, build.blocked_streams() as u64),
@@ -195,5 +192,6 @@ async fn watch_bounds(edge: &larkwire_edge::Edge, build: &Build, crowd: &Crowd, 
         for (what, used, bound) in bounds {
             check!(WORLD, used <= bound, "it has {used} {what}, and its bound is {bound}");
         }
+        memory.note(stats);
     }
 }

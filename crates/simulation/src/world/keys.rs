@@ -139,13 +139,13 @@ impl Keys {
     /// Long after the last fault, every edge shows the certificate that is in the files.
     pub(crate) async fn check_edges(&self) {
         for edge in 0..world().edges.len() {
-            let refusals = &world().edges[edge].refusals;
-            let before = refusals.get();
+            let memory = &world().edges[edge].memory;
+            let before = memory.last_look();
             let mut sight = self.visit(&self.client(), edge).await;
             if sight.is_none() {
-                // The last round's connections may fill a small budget. The edge must say so, and then make way.
+                // The last round's connections may fill a small budget. Then they must make way.
                 sleep(UNTIL_CONNECTIONS_MAKE_WAY).await;
-                check!(WORLD, refusals.get() > before, "edge-{edge} has room, and takes no connection");
+                memory.check_refusal(edge, &before);
                 sight = self.visit(&self.client(), edge).await;
             }
             let shown = sight.map(|sight| sight.certificate);

@@ -12,6 +12,7 @@ pub(crate) mod gateway;
 pub(crate) mod keys;
 pub(crate) mod ledger;
 pub(crate) mod logs;
+pub(crate) mod memory;
 pub(crate) mod net;
 pub(crate) mod operator;
 pub(crate) mod phone;

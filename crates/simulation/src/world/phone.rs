@@ -39,6 +39,7 @@ pub(crate) struct Phone {
     /// Whether its app gives the client both networks.
     pub(crate) has_wifi: bool,
     pub(crate) is_on_wifi: Cell<bool>,
+    is_off: Cell<bool>,
     /// For how long its app has not been running, in all.
     pub(crate) downtime: Cell<Duration>,
     pub(crate) user: Rc<str>,
@@ -83,6 +84,7 @@ impl Phone {
             radios,
             has_wifi,
             is_on_wifi: has_wifi.into(),
+            is_off: false.into(),
             downtime: Cell::default(),
             user: format!("user-{index}").into(),
             token_lifetime,
@@ -96,12 +98,18 @@ impl Phone {
 
     /// Starts the app again whenever it has been killed.
     pub(crate) async fn supervise<F: Future<Output = ()> + 'static>(&'static self, main: fn(App) -> F) {
-        loop {
+        while !self.is_off.get() {
             self.machine.spawn(self.run(main)).ended().await;
             let rest = spell(8000);
             sleep(rest).await;
             self.downtime.set(self.downtime.get() + rest);
         }
+    }
+
+    /// Kills the app for good.
+    pub(crate) fn turn_off(&self) {
+        self.is_off.set(true);
+        self.machine.processes().iter().for_each(|process| process.kill());
     }
 
     async fn run<F: Future<Output = ()> + 'static>(&'static self, main: fn(App) -> F) {

@@ -1,0 +1,79 @@
+//! The checks that an edge's memory account has only what its connections hold.
+
+use std::cell::{Cell, RefCell};
+use std::time::Duration;
+
+use larkwire::server::Stats;
+use tokio::time::sleep;
+
+use crate::draw::one_in;
+use crate::kernel;
+use crate::story::{self, WORLD};
+use crate::world::world;
+
+/// What the manual charges for an open connection. One over TCP is also charged for the most streams that it has had.
+const HTTP3_BYTES: u64 = 48 * 1024;
+const TCP_BYTES: u64 = (192 + 32) * 1024;
+/// A connection whose client has gone ends after 300 s.
+const UNTIL_ALL_HAVE_ENDED: Duration = Duration::from_secs(330);
+
+/// What an edge's process has last said of itself.
+#[derive(Default)]
+pub(crate) struct Memory {
+    stats: RefCell<Stats>,
+    was_full: Cell<bool>,
+}
+
+impl Memory {
+    pub(crate) fn note(&self, stats: Stats) {
+        self.stats.replace(stats);
+    }
+
+    pub(crate) fn last_look(&self) -> Stats {
+        self.stats.borrow().clone()
+    }
+
+    /// An edge with no request may turn a client away only if open connections held most of a worker's budget `before`.
+    pub(crate) fn check_refusal(&self, edge: usize, before: &Stats) {
+        let is_counted = self.stats.borrow().refused_connections > before.refused_connections;
+        check!(WORLD, is_counted, "edge-{edge} takes no connection, and has counted no refusal");
+        let is_full = before.most_reserved_percent > 50;
+        check!(WORLD, is_full, "edge-{edge} has room, and takes no connection: {}", summary(before));
+        let of_the_living = before.connections * HTTP3_BYTES + before.tcp_connections * TCP_BYTES;
+        let is_theirs = before.memory_reserved + before.memory_lent <= of_the_living;
+        check!(WORLD, is_theirs, "edge-{edge} is full of what no connection needs: {}", summary(before));
+        self.was_full.set(true);
+        story::count(format_args!("an edge that is full of connections refuses the last visitor"));
+    }
+}
+
+/// Once the phones are off and their connections have ended, every edge has given all back.
+///
+/// That wait makes a run half as long again. So it follows each refusal that has been excused, and one other run in four.
+pub(crate) async fn check_for_leaks() {
+    if !world().edges.iter().any(|edge| edge.memory.was_full.get()) && !one_in(4) {
+        return;
+    }
+    story::count(format_args!("the edges are checked for leaks"));
+    world().phones.iter().for_each(|phone| phone.turn_off());
+    let deadline = kernel::elapsed() + UNTIL_ALL_HAVE_ENDED;
+    for (index, edge) in world().edges.iter().enumerate() {
+        loop {
+            let stats = edge.memory.last_look();
+            if stats.memory_reserved + stats.memory_lent == 0 {
+                break;
+            }
+            check!(WORLD, kernel::elapsed() < deadline, "edge-{index} has no clients: {}", summary(&stats));
+            sleep(Duration::from_secs(1)).await;
+        }
+    }
+}
+
+fn summary(stats: &Stats) -> String {
+    let Stats { connections, tcp_connections, memory_reserved, memory_lent, memory_budget, .. } = stats;
+    format!(
+        "it has {connections} connections over HTTP/3 and {tcp_connections} over TCP. Of {memory_budget} bytes, \
+         {memory_reserved} are reserved and {memory_lent} lent, and its fullest worker has reserved {}%",
+        stats.most_reserved_percent
+    )
+}
