@@ -13,7 +13,7 @@ use larkwire_runtime::net::{Network, Socket};
 use larkwire_runtime::tls::ServerTls;
 use larkwire_runtime::{Body, BoxError};
 use parking_lot::Mutex;
-use tokio::runtime::LocalOptions;
+use tokio::runtime::{LocalOptions, LocalRuntime};
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -401,10 +401,7 @@ where
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>> + 'static,
 {
     let batching = Batching::new(larkwire_runtime::driver::now());
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(batching.rest())
-        .build_local(LocalOptions::default())?;
+    let runtime = runtime(&batching)?;
     let result = runtime.block_on(async {
         let (handler, service) = make(parts.index);
         let batch_bytes = parts.resources.budget.batch_bytes();
@@ -424,6 +421,16 @@ where
     });
     runtime.shutdown_background();
     result
+}
+
+fn runtime(batching: &Batching) -> io::Result<LocalRuntime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(batching.rest())
+        // Tasks that another thread has woken, as a store does, go first. Each may wake the worker, so they would otherwise
+        // get one turn for each of its rounds, however long those are.
+        .global_queue_interval(1)
+        .build_local(LocalOptions::default())
 }
 
 /// Every listener has a worker and every worker a listener, whichever there are more of.
@@ -447,5 +454,28 @@ fn host_name() -> String {
     cfg_select! {
         unix => nix::unistd::gethostname().unwrap_or_default().to_string_lossy().into_owned(),
         _ => std::env::var("COMPUTERNAME").unwrap_or_default(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_tasks_that_another_thread_has_woken_run_before_the_workers_next_round() {
+        let runtime = runtime(&Batching::new(std::time::Instant::now())).unwrap();
+        let worker = runtime.spawn_local(async {
+            let (answer, mut answers) = mpsc::unbounded_channel();
+            let (commit, committed) = watch::channel(());
+            for _ in 0..1000 {
+                let (answer, mut committed) = (answer.clone(), committed.clone());
+                tokio::task::spawn_local(async move { answer.send(committed.changed().await) });
+            }
+            // They begin to wait.
+            tokio::task::spawn_local(async {}).await.unwrap();
+            thread::spawn(move || commit.send(())).join().unwrap().unwrap();
+            answers.recv_many(&mut Vec::new(), usize::MAX).await
+        });
+        assert_eq!(runtime.block_on(worker).unwrap(), 1000);
     }
 }
