@@ -107,11 +107,12 @@ impl Resources {
     }
 
     /// The header that tells a client, with a response that it gets anyway, that the worker is short of time.
-    pub(super) fn warning(&self) -> Option<HeaderName> {
+    pub(super) fn warning(&self) -> Option<(HeaderName, &'static str)> {
         let warning = self.controller.lock().warning(driver::now())?;
         Some(match warning {
-            Warning::Full => FULL,
-            Warning::Ration => SHEDDING,
+            Warning::Full => (FULL, "?1"),
+            // A client with no window takes a number for its percentage of interactive requests, and then keeps all bulk ones.
+            Warning::Ration => (SHEDDING, "100"),
         })
     }
 
@@ -193,5 +194,24 @@ impl Quota {
     /// A request that was still running has been cancelled.
     pub(super) fn on_cancel(&mut self, now: Instant) {
         self.cancels_paid_at = self.cancels_paid_at.max(now) + CANCEL_INTERVAL;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::controller::Backlog;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ration_has_clients_with_no_window_keep_only_their_bulk_requests() {
+        let resources = Resources::new(MemoryBudget::new(1 << 30, 1 << 20), Arc::default());
+        assert_eq!(resources.warning(), None);
+        for _ in 0..100 {
+            resources.controller.lock().begin_round(driver::now());
+            tokio::time::advance(Duration::from_millis(10)).await;
+            let backlog = Backlog { has_packets: true, has_handshakes: false };
+            resources.controller.lock().end_round(driver::now(), backlog);
+        }
+        assert_eq!(resources.warning(), Some((SHEDDING, "100")));
     }
 }

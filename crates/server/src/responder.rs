@@ -70,8 +70,8 @@ impl Responder {
             tracing::warn!(status = %head.status(), "a service's final response cannot be a 1xx");
             return false;
         }
-        if let Some(warning) = self.resources.warning() {
-            head.push(Field::new(warning.to_string(), "?1"));
+        if let Some((name, value)) = self.resources.warning() {
+            head.push(Field::new(name.to_string(), value));
         }
         let timeouts = head.timeouts;
         let sent = match self.try_to_respond(head, content) {

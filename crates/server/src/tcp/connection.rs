@@ -195,9 +195,9 @@ impl<S> TcpConnection<S> {
         // Another client may be a cache, which would repeat the warning. And on an error it would mark a refusal.
         if self.software != Software::Other
             && response.status().as_u16() < 400
-            && let Some(warning) = self.front.resources.warning()
+            && let Some((name, value)) = self.front.resources.warning()
         {
-            response.headers_mut().insert(warning, HeaderValue::from_static("?1"));
+            response.headers_mut().insert(name, HeaderValue::from_static(value));
         }
         response.headers_mut().entry(header::ALT_SVC).or_insert(alt_svc);
         Ok(response)
