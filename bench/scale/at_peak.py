@@ -8,7 +8,7 @@
   origin One edge has a fast backend, and then one that takes 1 s for everything.
 
 Builds run side by side, each on its own part of the CPUs that this is started on. All have the first one's backend.
-Every answer is checked. Loads are found by measuring each build.
+Every answer is checked. Loads are found by measuring the first build, and are the same for all.
 On few cores, --slowdown gives each worker a part of a core, so that fewer phones fill it.
 """
 
@@ -222,6 +222,8 @@ class Bench:
     args: Namespace
     scratch: Path
     identity: Identity
+    # The builds swap their CPUs from one run to the next.
+    orders: Iterator[list[Build]]
 
     @contextlib.contextmanager
     def site(self, build: Build, cpus: Cpus, edges: int = 1, workers: int = 1, delay_ms: int = 0) -> Iterator[Site]:
@@ -231,7 +233,7 @@ class Bench:
             yield site
 
     def side_by_side(self, trial: Callable[[Cpus, Build], tuple[list[object], Run | None]]) -> None:
-        builds, cpus = self.args.build, Cpus.ours()
+        builds, cpus = next(self.orders), Cpus.ours()
         for build, (cells, run) in zip(
             builds, cpus.side_by_side(len(cpus.cores) // len(builds), trial, builds), strict=True
         ):
@@ -242,9 +244,8 @@ class Bench:
                     for line in run.course():
                         print("", *line, "", sep="|", file=file)
 
-    def each_build(self, measure: Callable[[Cpus, Build], float]) -> dict[Build, float]:
-        builds, cpus = self.args.build, Cpus.ours()
-        return dict(zip(builds, cpus.side_by_side(len(cpus.cores) // len(builds), measure, builds), strict=True))
+    def of_first_build(self, measure: Callable[[Cpus, Build], float]) -> float:
+        return measure(Cpus.ours(), self.args.build[0])
 
 
 def lasting_address() -> str:
@@ -324,6 +325,7 @@ def loss(bench: Bench) -> None:
             cpu[1],
             answered,
             *calm,
+            run.failed(SMALL, range(after.stop)),
             run.report["failed"],
             retries,
             run.resident_mib,
@@ -338,11 +340,11 @@ def loss(bench: Bench) -> None:
         "calm after the loss, s",
         "after the return",
     )
-    row("build", "fault", "phones", *names, "failed", "retries", "MiB")
+    row("build", "fault", "phones", *names, "failed small", "all failed", "retries", "MiB")
     for percent in args.cpu:
-        counts = bench.each_build(lambda cpus, build: args.phones or phones_at(bench, cpus, build, percent / 100))  # noqa: B023
+        count = bench.of_first_build(lambda cpus, build: args.phones or phones_at(bench, cpus, build, percent / 100))  # noqa: B023
         for fault, _ in itertools.product(args.faults, range(args.runs)):
-            bench.side_by_side(lambda cpus, build: trial(cpus, build, round(counts[build]), fault))  # noqa: B023
+            bench.side_by_side(lambda cpus, build: trial(cpus, build, round(count), fault))  # noqa: B023
 
 
 def storm(bench: Bench) -> None:
@@ -393,15 +395,15 @@ def flood(bench: Bench) -> None:
             run = site.watch(phones, settled.stop, site.edges, site.began(phones))
         cells: list[object] = [f"{times:g} times {peak:.0f}", f"{run.answers(settled) / peak:.0%}"]
         cells += ["/".join(f"{run.p99(('payment',), it):.2f}" for it in (onset, settled))]
-        cells += [run.failed(("payment",), range(settled.stop))]
+        cells += [run.failed((kind,), range(settled.stop)) for kind in ("payment", "ride")]
         cells += [run.share_within(kinds, settled, CALM_TILE_S) for kinds in (("ride",), ("tile",))]
         return [*cells, f"{statistics.mean(run.cpu[settled.start :]):.0%}", run.resident_mib], run
 
     served = "rides answered in 3 s", "tiles"
-    row("build", "load", "answers", "payments' p99: first 8 s/rest", "failed payments", *served, "CPU", "MiB")
-    peaks = bench.each_build(lambda cpus, build: args.peak or peak_of(bench, cpus, build))
+    row("build", "load", "answers", "payments' p99: first 8 s/rest", "failed payments", "rides", *served, "CPU", "MiB")
+    peak = bench.of_first_build(lambda cpus, build: args.peak or peak_of(bench, cpus, build))
     for times, _ in itertools.product(args.times, range(args.runs)):
-        bench.side_by_side(lambda cpus, build: trial(cpus, build, peaks[build], times))  # noqa: B023
+        bench.side_by_side(lambda cpus, build: trial(cpus, build, peak, times))  # noqa: B023
 
 
 def trips(bench: Bench) -> None:
@@ -482,7 +484,8 @@ def main() -> None:
     parser.add_argument("--peak", type=float, help="flood: answers a second, in place of the measured peak")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
-        bench = Bench(args, Path(scratch), self_signed(Path(scratch)))
+        orders = itertools.cycle([args.build, args.build[::-1]])
+        bench = Bench(args, Path(scratch), self_signed(Path(scratch)), orders)
         for name in args.scenarios:
             SCENARIOS[name](bench)
 
