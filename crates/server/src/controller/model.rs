@@ -717,6 +717,16 @@ fn payments_are_prompt_in_a_deep_overload() {
 }
 
 #[test]
+#[should_panic(expected = "known bug F2441")]
+fn payments_are_prompt_from_the_start_of_ten_times_the_peak() {
+    let trouble = Trouble::Flood(10.0);
+    let plot = Plot { slowness: 5.0, load: 1.0, stubborn: 0.0, bulk_bytes: 50_000, trouble, ends: 11.0 };
+    let model = Model::run(plot, Xoshiro256PlusPlus::seed_from_u64(0));
+    let wait = model.p99(&[Kind::Payment], TROUBLE_BEGINS..model.plot.ends);
+    assert!(wait <= 1.5, "known bug F2441: {wait:.1} s");
+}
+
+#[test]
 fn tiles_recover_when_every_phone_retries_at_once() {
     for model in runs_of(|plot| plot.stubborn == 1.0 && plot.load >= 0.65) {
         let calm = model.calm();
