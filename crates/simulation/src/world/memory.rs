@@ -11,9 +11,9 @@ use crate::kernel;
 use crate::story::{self, WORLD};
 use crate::world::world;
 
-/// What the manual charges for an open connection. One over TCP is also charged for the most streams that it has had.
+/// What an open connection is charged. One over TCP also pays for the most streams that it has had, here taken to be 64.
 const HTTP3_BYTES: u64 = 48 * 1024;
-const TCP_BYTES: u64 = (192 + 32) * 1024;
+const TCP_BYTES: u64 = 192 * 1024 + 64 * 2560;
 /// A connection whose client has gone ends after 300 s.
 const UNTIL_ALL_HAVE_ENDED: Duration = Duration::from_secs(330);
 
