@@ -66,7 +66,7 @@ One clock and one page cache; TLS backends, third-party clients, bindings and zo
 
 Seed 777 failed its last check, that every edge shows the newest certificate. The edge had three workers and a budget of 4 MiB, and the connections of the last round of requests still filled it. So it refused the visitor, as the manual says that it does. The check was wrong to ask for a place there. It now accepts one failed visit only if the edge has itself counted a refusal for want of memory. It then waits until those connections must make way, and the second visit has to show the certificate. Seeds, faults and budgets are unchanged.
 
-A reviewer found that looser for admission: the counter also counts what QUIC ignores, and says nothing of memory. The refusal is now excused only if, just before the visit, one worker had reserved over half of its budget, and the edge held no more than its open connections are charged. Such a run, and one other in four, then turns the phones off and waits until every edge's account is zero. That wait makes a run half as long again.
+A reviewer found that looser for admission: the counter also counts what QUIC ignores, and says nothing of memory. The refusal is now excused only if, just before the visit, one worker had reserved over half of its budget, and the edge held no more than its open connections are charged. Such a run, and one other in four, then turns the phones off and waits until every edge's account is zero. That wait makes a run half as long again. Its first limit was 330 s, and seed 765 failed it: we had forgotten that an idle HTTP/2 connection gets 10 s to heed GOAWAY and 80 s to close. The limit is now the sum of the three.
 
 **There was no leak.** Seed 777 passes both checks, and so did seeds 0 to 99 with the wait in every run. Its tiles that were refused 72 s into the calm had been asked for at the storm's end, by a phone with no UDP, at edges of 4 MiB. By our arithmetic, which we did not trace: a TCP request is charged 48 KiB, and a connection's bulk part is an eighth of the free memory. With three TCP connections at a worker of 1.3 MiB, that holds one tile at most.
 

@@ -14,8 +14,8 @@ use crate::world::world;
 /// What an open connection is charged. One over TCP also pays for the most streams that it has had, here taken to be 64.
 const HTTP3_BYTES: u64 = 48 * 1024;
 const TCP_BYTES: u64 = 192 * 1024 + 64 * 2560;
-/// A connection whose client has gone ends after 300 s.
-const UNTIL_ALL_HAVE_ENDED: Duration = Duration::from_secs(330);
+/// A connection whose client has gone is idle for 300 s. HTTP/2 then gives it 10 s to heed GOAWAY, and 80 s to close.
+const UNTIL_ALL_HAVE_ENDED: Duration = Duration::from_secs(300 + 10 + 80 + 1);
 
 /// What an edge's process has last said of itself.
 #[derive(Default)]
