@@ -48,7 +48,7 @@ fn split(mut text: &str) -> Option<Vec<(&str, &str)>> {
         let (label, rest) = rest.split_once(DASHES)?;
         let (content, rest) = rest.split_once(DASHES)?;
         text = rest.strip_prefix("END ")?.strip_prefix(label)?.strip_prefix(DASHES)?;
-        if !is_prose(before) {
+        if !is_prose(before) || !is_prose(content) {
             return None;
         }
         sections.push((label, content));
@@ -62,6 +62,13 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn a_certificates_mark_within_another_section_is_damage() {
+        let text = "-----BEGIN CERTIFICATE-----\nbGVhZiBvciBpc3N1ZXIu\n-----END CERTIFICATE-----\n\
+                    -----BEGIN X-----BEGIN CERTIFICATE-----END X-----";
+        assert!(matches!(whole_chain(text.as_bytes()), Err(Error::BrokenSection(_))));
+    }
 
     #[test]
     fn no_slip_in_a_file_loses_a_certificate_unnoticed() {
