@@ -2,7 +2,12 @@
 
 #![no_main]
 
-use futures_util::FutureExt;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Wake, Waker};
+
 use larkwire_runtime::http2::check_http2_sections;
 use libfuzzer_sys::arbitrary::{self, Arbitrary};
 use tokio::io::{AsyncReadExt, join, sink};
@@ -23,6 +28,27 @@ struct Frame<'a> {
     payload: &'a [u8],
 }
 
+struct Woken(AtomicBool);
+
+impl Wake for Woken {
+    fn wake(self: Arc<Self>) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+/// The reader yields after each head, but has nothing to wait for.
+fn finish<T>(read: impl Future<Output = T>) -> T {
+    let woken = Arc::new(Woken(false.into()));
+    let waker = Waker::from(woken.clone());
+    let mut read = pin!(read);
+    loop {
+        if let Poll::Ready(result) = read.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return result;
+        }
+        assert!(woken.0.swap(false, Relaxed), "nothing waits");
+    }
+}
+
 libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     let mut bytes = Vec::new();
     for Frame { kind, flags, stream, payload } in input.frames {
@@ -37,7 +63,7 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
         let server = join(first.chain(second).chain(third), sink());
         let mut checked = check_http2_sections(server, input.section_limit.into());
         let mut passed = Vec::new();
-        checked.read_to_end(&mut passed).now_or_never().expect("nothing waits").ok().map(|_| passed)
+        finish(checked.read_to_end(&mut passed)).ok().map(|_| passed)
     };
     assert_eq!(passed(input.cuts), passed([0, 0]));
 });

@@ -40,7 +40,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         && let Some((status, fields)) = record.head()
     {
         record.stored_for();
-        let again = record::Record { fields: fields.iter().map(Into::into).collect(), ..record };
+        let again = record::Record { fields: fields[1..].iter().map(Into::into).collect(), ..record };
         assert_eq!(again.head(), Some((status, fields)));
     }
 });
