@@ -24,6 +24,9 @@ fun recordsOf(name: String) = runBlocking { client.send(larkwire.Request("$URL/r
 
 private val base = plain()
 
+/** In the query of each token request that may go beside a payment. No other write may, before or after it. */
+private const val BESIDE = "beside-a-payment"
+
 private enum class Body(val method: String, val text: String?) { TEXT("POST", "12.50"), SHARED_EMPTY("POST", ""), NONE("DELETE", null) }
 
 private enum class Mark { NONE, PAYMENT, KEY, HANDLE, STORED_HANDLE }
@@ -96,13 +99,14 @@ private fun retrying(change: (Request) -> Request) = Interceptor { chain ->
     try { chain.proceed(chain.request()) } catch (_: IOException) { chain.proceed(change(chain.request())) }
 }
 
-private fun after401(chain: Interceptor.Chain, then: () -> Response): Response {
+/** [then] is told whether the 401 came as a response, and not as a failure. */
+private fun after401(chain: Interceptor.Chain, then: (isResponse: Boolean) -> Response): Response {
     val response = try {
         chain.proceed(chain.request())
     } catch (failure: LarkwireException) {
-        if ((failure.own as? RequestException.OutcomeUnknown)?.kind == larkwire.Cause.UNAUTHORIZED) return then() else throw failure
+        if ((failure.own as? RequestException.OutcomeUnknown)?.kind == larkwire.Cause.UNAUTHORIZED) return then(false) else throw failure
     }
-    return if (response.code() == 401) response.close().run { then() } else response
+    return if (response.code() == 401) response.close().run { then(true) } else response
 }
 
 private fun before(other: () -> Request) = Interceptor { chain ->
@@ -115,9 +119,6 @@ private class Purchase(val stack: Stack) {
     val order = UUID.randomUUID().toString()
     val path = "/v1/${stack.redirect?.action ?: if (stack.fault == Fault.PAYMENT) "guarded-crash" else "guarded"}/$order"
     private val outbox by lazy(::prepare)
-
-    /** An interceptor has answered a 401 with a token request that may go beside a payment. */
-    private var mayHaveSentToken = false
 
     private fun prepare() = runBlocking { prepared(path) }
 
@@ -140,15 +141,21 @@ private class Purchase(val stack: Stack) {
         Change.PREPARER -> request.with { tag(Handle::class.java, prepare()) }
     }
 
-    private fun Token.fetch(chain: Interceptor.Chain): Response {
+    /** The manual's conditions for a token request beside a payment. One that an interceptor makes from such a request is one too. */
+    private fun mayGoBeside(given: Request, token: Request, wasRefused: Boolean): Boolean {
+        if (given.url().query().orEmpty().contains(BESIDE)) return true
+        val isBare = token.header("Idempotency-Key") == null && token.tag(Handle::class.java) == null
+        val isVouchedFor = token.tag(Kind::class.java) == Kind.REPEATABLE && given.tag(Kind::class.java) != Kind.REPEATABLE
+        return wasRefused && stack.place == 0 && isBare && isVouchedFor && token.body() !== given.body()
+    }
+
+    private fun Token.fetch(chain: Interceptor.Chain, wasRefused: Boolean): Response {
         val own = "$edge/open/${if (stack.fault == Fault.TOKEN) "crash/token-$order" else "token/valid"}?of=$order"
         val request = (if (isDerived) chain.request().newBuilder() else Request.Builder()).url(if (isAtPayment) edge + path else own)
         if (isTagged) request.marked(Kind.REPEATABLE)
-        val token = request.post(if (isEmpty) NOTHING else RequestBody.create(null, "refresh")).build()
-        val isBare = token.header("Idempotency-Key") == null && token.tag(Handle::class.java) == null
-        val isVouchedFor = isTagged && chain.request().tag(Kind::class.java) != Kind.REPEATABLE
-        if (!isFirst && stack.place == 0 && isBare && isVouchedFor && token.body() !== chain.request().body()) mayHaveSentToken = true
-        chain.proceed(token).use {
+        request.post(if (isEmpty) NOTHING else RequestBody.create(null, "refresh"))
+        if (!isAtPayment && mayGoBeside(chain.request(), request.build(), wasRefused)) request.url("$own&$BESIDE")
+        chain.proceed(request.build()).use {
             if (it.body()!!.string() != "fresh") throw IOException("no token")
         }
         return chain.proceed(chain.request().authorized())
@@ -156,7 +163,7 @@ private class Purchase(val stack: Stack) {
 
     private fun Part.interceptor(): Interceptor = when (this) {
         is Change -> rewriting { of(it) }
-        is Token -> Interceptor { if (isFirst) fetch(it) else after401(it) { fetch(it) } }
+        is Token -> Interceptor { if (isFirst) fetch(it, wasRefused = false) else after401(it) { isResponse -> fetch(it, isResponse) } }
         Follower -> Interceptor { chain ->
             val response = chain.proceed(chain.request())
             val location = response.header("Location")?.let(chain.request().url()::resolve)
@@ -165,11 +172,11 @@ private class Purchase(val stack: Stack) {
         Flow.RETRY -> retrying { it }
         Flow.RETRY_ALWAYS -> Interceptor { before(it::request).intercept(it) }
         Flow.TOKEN_IN_ITS_OWN_CALL -> Interceptor {
-            after401(it) { it.proceed(it.request().with { header("Authorization", request("/open/token/valid").post(NOTHING).text()) }) }
+            after401(it) { _ -> it.proceed(it.request().with { header("Authorization", request("/open/token/valid").post(NOTHING).text()) }) }
         }
         Flow.RETRY_WITH_QUERY -> retrying { it.with { url(it.url().newBuilder().addQueryParameter("try", "2").build()) } }
         Flow.BACKUP_HOST -> retrying { it.replacing(edge, "https://backup.test") }
-        Flow.NEW_PATH_AFTER_401 -> Interceptor { after401(it) { it.proceed(it.request().replacing("/v1/", "/v3/").authorized()) } }
+        Flow.NEW_PATH_AFTER_401 -> Interceptor { after401(it) { _ -> it.proceed(it.request().replacing("/v1/", "/v3/").authorized()) } }
         Flow.OLDER_FORM_FIRST -> before(::olderForm)
         Flow.OLDER_FORM_AFTER -> Interceptor { chain ->
             try { chain.proceed(chain.request()).close() } catch (_: IOException) {}
@@ -193,6 +200,7 @@ private class Purchase(val stack: Stack) {
     }.build()
 
     var hasCharged = false
+    var hasSentToken = false
 
     /** Pays, tries again, and then once more with a fresh token. It says what is wrong, if anything is. */
     fun flaw(): String? {
@@ -204,7 +212,8 @@ private class Purchase(val stack: Stack) {
             val result = runCatching { call.execute().use { "${it.code()} ${it.body()!!.string()}" } }
             val outcome = generateSequence(result.exceptionOrNull()) { it.cause }.filterIsInstance<LarkwireException>().firstOrNull()?.own
             val handles = listOfNotNull((outcome as? RequestException.OutcomeUnknown)?.handle, shared.handle(call))
-            val records = recordsOf(order).filterNot { it.kind == "token" && it.key == "none" && mayHaveSentToken }
+            val (tokens, records) = recordsOf(order).partition { it.kind == "token" && it.key == "none" && BESIDE in it.target }
+            hasSentToken = tokens.isNotEmpty()
             val earlier = charges
             charges = records.filter { it.kind == "charge" }
             val own = charges.filterIndexed { index, it -> index >= earlier.size || stack.mark != Mark.NONE || it.key == "theirs-$order" }
@@ -272,6 +281,7 @@ suspend fun stacksThroughOkHttp() {
     test("${purchases.size} stacks of interceptors, of which $charged charge, never charge twice or report the wrong handle") {
         assertEquals("", flaws.mapNotNull { it.get() }.take(50).joinToString("") { "\n$it" })
         assertTrue(purchases.any { it.stack.mustBeAnswered })
+        assertTrue(purchases.any { it.stack.mark != Mark.NONE && it.hasSentToken })
         assertTrue(purchases.filter { it.stack.mustBeAnswered && it.stack.redirect == null }.all { it.hasCharged })
     }
 }
