@@ -13,6 +13,8 @@ target=$(realpath -m "${CARGO_TARGET_DIR:-../../target}")
 tools=${XDG_CACHE_HOME:-$HOME/.cache}/larkwire
 allures=(2.32.0 2.46.2)
 export KOTLIN_HOME=$tools/kotlin/libexec/kotlin
+# For kotlinc, which ends before the JVM's second compiler has repaid its CPU.
+export JAVA_OPTS="-Xmx512M -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=160M"
 lib=$KOTLIN_HOME/lib
 java=/usr/share/java
 work=$(mktemp -d)
@@ -115,7 +117,10 @@ run_kotlin() {
     fi
     "$KOTLIN_HOME/bin/kotlinc" -nowarn -cp "$classes:$debian" -d "$work/tests" "${programs[@]}"
     with_okhttp() { on_jvm "$classes:$1" $main; }
-    each with_okhttp "${versions[@]}"
+    # The suites that need much CPU get runs of their own, so that no run comes near live_edge.py's limit.
+    local parts=('^(?!bodies|uploads|stacks)' '^(bodies|uploads)' '^stacks') part
+    if $timing || [[ -n ${SUITES:-} ]]; then parts=("${SUITES:-}"); fi
+    for part in "${parts[@]}"; do SUITES=$part each with_okhttp "${versions[@]}"; done
 }
 
 # Runs the app as it is, and then as R8 leaves it under the rules that come with it and its libraries.

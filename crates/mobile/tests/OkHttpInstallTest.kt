@@ -131,7 +131,11 @@ suspend fun installationInOkHttp() {
                 isCut.set(visits < 2)
                 response.newBuilder().header("Location", URL + detour).build()
             }
-            val http = installed(phone) { dns(loopback).addNetworkInterceptor(circling).connectTimeout(60, TimeUnit.SECONDS).readTimeout(60, TimeUnit.SECONDS) }
+            val http = installed(phone) {
+                // A socket factory would be asked over TCP, where this edge is silent for the whole timeout.
+                LarkwireInterceptor.trust(this, trustIn(config.rootPem!!))
+                dns(loopback).addNetworkInterceptor(circling).connectTimeout(60, TimeUnit.SECONDS).readTimeout(60, TimeUnit.SECONDS)
+            }
             assertEquals("200 api.test" to 3, http.fetch(request(detour)) to visits)
         }
     }
