@@ -1,7 +1,10 @@
 #!/usr/bin/env bash
-# What can be checked for phones on Debian with no NDK and no Xcode: the client's tests run on arm64 Linux under qemu,
-# and the bindings compile for Android and iOS. .ci/release installs the compilers and qemu.
+# What can be checked for phones on Debian with no NDK and no Xcode. .ci/release installs the compilers and qemu.
+#
+#     check-phones.sh build    # compiles the bindings for Android and iOS, and the client's tests for arm64 Linux
+#     check-phones.sh test     # runs those tests under qemu, which needs cores that are otherwise idle
 set -euo pipefail
+step=${1:?usage: check-phones.sh build|test}
 cd "$(dirname "$0")/../../.."
 export CARGO_TARGET_DIR=$PWD/target/phones
 
@@ -16,11 +19,16 @@ export CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 HOST_CC=gcc CARGO_TARGE
 arm=(env TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_LINKER=aarch64-linux-gnu-gcc
     "CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER=qemu-aarch64 -L /usr/aarch64-linux-gnu"
     cargo test --quiet --locked --target aarch64-unknown-linux-gnu --package larkwire)
-"${arm[@]}" --package larkwire-runtime --lib
-# qemu-user has no socket filters for the server, and cannot start the second program that two tests need.
-# The threads of one emulated process hold each other up, so each of these gets a process of its own.
-"${arm[@]}" --test client -- --list --skip server:: --skip proxy:: --skip suspension:: | sed -n 's/: test$//p' |
-    xargs --max-args=1 --max-procs=6 "${arm[@]}" --test client -- --exact
+if [[ $step == test ]]; then
+    "${arm[@]}" --package larkwire-runtime --lib
+    # qemu-user has no socket filters for the server, and cannot start the second program that two tests need.
+    # The threads of one emulated process hold each other up, so each of these gets a process of its own.
+    "${arm[@]}" --test client -- --list --skip server:: --skip proxy:: --skip suspension:: | sed -n 's/: test$//p' |
+        xargs --max-args=1 --max-procs=6 "${arm[@]}" --test client -- --exact
+    exit
+fi
+"${arm[@]}" --package larkwire-runtime --lib --no-run
+"${arm[@]}" --test client --no-run
 
 # Optimising would double the time that the rest takes.
 unoptimised=(--quiet --locked --config profile.dev.opt-level=0 --config 'profile.dev.package."*".opt-level=0')
