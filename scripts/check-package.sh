@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
-# scripts/check-package.sh PACKAGE installs it, follows the manual up to a first answer, reloads, upgrades and purges it.
+# scripts/check-package.sh PACKAGE OLD_PACKAGE installs the first, follows the manual up to a first answer, and reloads,
+# upgrades and purges it. It then upgrades a running edge from the second, which is that of 0.5.0.
 # It needs root. A systemd of its own runs in namespaces, over overlaid folders, so the machine is left as it was.
 set -euo pipefail
 package=$(realpath "$1")
+old_package=$(realpath "${2:?usage: check-package.sh PACKAGE OLD_PACKAGE}")
 script=$(realpath "$0")
 
 enter() {
@@ -13,7 +15,7 @@ enter() {
     (
         echo $BASHPID >"$group/cgroup.procs"
         exec timeout --signal KILL 600 unshare --mount --net --pid --cgroup --ipc --uts --kill-child --mount-proc \
-            "$script" "$package" boot "$work"
+            "$script" "$package" "$old_package" boot "$work"
     )
 }
 
@@ -38,7 +40,7 @@ boot() {
     export PATH=/usr/sbin:/usr/bin
     {
         until systemctl is-active --quiet default.target 2>/dev/null; do sleep 0.1; done
-        "$script" "$package" check && status=0 || status=1
+        "$script" "$package" "$old_package" check && status=0 || status=1
         [ $status = 0 ] || cat /run/edge.log
         systemctl exit --force $status
     } &
@@ -64,9 +66,59 @@ pay() {
         --header 'authorization: Bearer ann' --header "idempotency-key: $(openssl rand -hex 16)" >/dev/null
 }
 
+# Prints the edge's verdict on one payment, however often it is sent.
+pay_again() {
+    curl --silent --show-error --fail --noproxy '*' --cacert cert.pem https://localhost/bytes/8 --data fare \
+        --header 'authorization: Bearer ann' --header 'idempotency-key: paid-before-the-upgrade' \
+        --output /dev/null --write-out '%header{larkwire-verdict}'
+}
+
+# A link may also lead to the source, which no package holds.
+check_manual() {
+    local page link
+    diff --recursive "$(dirname "$script")/../docs" /usr/share/doc/larkwire/docs
+    cd /usr/share/doc/larkwire
+    for page in $(find . -name '*.md'); do
+        for link in $(grep --only-matching --perl-regexp '\]\(\K(?!https?:)[^)#]+' "$page"); do
+            link=$(realpath --canonicalize-missing --relative-to . "$(dirname "$page")/$link")
+            [[ -e $link || $link =~ ^(\.ci|bench|checks|crates|deploy|examples|journal|scripts)/ ]] ||
+                { echo "the link from $page to $link leads nowhere" && false; }
+        done
+    done
+}
+
+check_upgrade() {
+    echo "an edge of 0.5.0 serves until it is restarted, and its payments are then replayed"
+    rm -r /var/lib/larkwire /var/lib/larkwire-witness
+    kill "$backend"
+    wait "$backend" || true
+    dpkg --install "$old_package"
+    [ "$(larkwire --version)" = "larkwire 0.5.0" ]
+    install -m 640 -g larkwire /usr/share/larkwire/edge.toml .
+    sed -i 's/^# ledger =/ledger =/' edge.toml
+    exec 3< <(larkwire backend --listen 127.0.0.1:8080)
+    read -r <&3
+    systemctl enable --now larkwire-edge
+    is_ready
+    verdict=$(pay_again)
+    [ "$verdict" != replayed ]
+    edge=$(edges)
+    dpkg --install "$package"
+    [ "$(edges)" = "$edge" ]
+    answers
+    systemctl kill larkwire-edge
+    is_replaced "$edge"
+    is_ready
+    [ "$(readlink "/proc/$(edges)/exe")" = /usr/bin/larkwire ]
+    [ "$(pay_again)" = replayed ]
+    answers
+}
+
 check() {
     [ "$(findmnt --noheadings --output FSTYPE /etc)" = overlay ]
-    dpkg --install "$package"
+    # A small system may be set to leave manuals out.
+    dpkg --path-include '/usr/share/doc/*' --install "$package"
+    check_manual
     systemd-analyze verify larkwire-edge.service
     mkdir /etc/systemd/system/larkwire-edge.service.d
     printf '[Service]\nStandardOutput=append:/run/edge.log\n' >/etc/systemd/system/larkwire-edge.service.d/log.conf
@@ -77,6 +129,7 @@ check() {
     install -m 640 -g larkwire /usr/share/larkwire/edge.toml /run/cert.pem /run/key.pem .
     sed -i 's/^# ledger =/ledger =/' edge.toml
     exec 3< <(larkwire backend --listen 127.0.0.1:8080 --payment-ms 20000)
+    backend=$!
     read -r <&3
     systemctl enable --now larkwire-edge
     is_ready
@@ -152,7 +205,9 @@ check() {
     # Without its ledger, an edge that is installed again would run old payments anew.
     [ -s /var/lib/larkwire/ledger.db ]
     [ -n "$(ls /var/lib/larkwire-witness)" ]
+
+    check_upgrade
     echo "the package passed"
 }
 
-"${2:-enter}" "${3:-}"
+"${3:-enter}" "${4:-}"
