@@ -214,3 +214,5 @@ Linux shares CPUs out by session. Each server had a session of its own, and all 
 | The simulation's last visitor | One refusal is excused at an edge that connections fill, and a check for leaks follows | Justified: the manual lets a full worker refuse. The excuse begins at 50% of a budget, where the manual has 70%. The new check's wait was raised after seed 765, to the product's own limits, and the account must still reach zero |
 | The client under a ration | Tests of a window replace those of a percentage | Stricter before the first answer, with 4 requests for 25 to 35. Looser by design after it: up to 44 of 100 get through, for 34, and all of an unmarked burst whose first request is answered |
 | The upgrade's drills in the wrong order | The migration counts as a cause of doubts | Justified by the runbook, but wider: it would also excuse a doubt of the upgraded edge from those seconds |
+| OkHttp's stacks of interceptors | Only a token request that meets the manual's conditions is excused, by a mark in its URL | As strict as before such requests were allowed, for every other write |
+| The Kotlin suites | They run in three JVMs, each under the guard of 600 s | No assertion changed, and every suite still runs. Together they have more time |
