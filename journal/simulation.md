@@ -87,4 +87,4 @@ The lab's client tests stay, since they hold the client to limits of time that n
 CI runs seeds 0 to 1,119. Running further ones on 538281f2 found two things that no review had.
 
 - **Seed 1256 (F2960).** A read's first attempt waited for a connection to a paused backend, and its hedge ran at another backend that was then cut off. The edge's history counted only first attempts, so it answered "not processed". Now a hedge that has left counts too, at the one place where a call ends. `a_read_that_ran_only_as_a_hedge_does_not_end_as_not_processed` failed before the fix.
-- **Seed 2235.** Another user ran a handle, a restore lost that record, and the route had `backend_deduplicates`. The owner's retry took the key, and the simulated operator settled it with the backend's recorded response, which was the other user's. No edge can know that, so it is now a [stated limit](../docs/concepts/limits.md#a-restored-ledger-does-not-know-who-paid-a-lost-key). The check was left as it is, so a seed with this story still fails.
+- **Seed 2235.** Another user ran a handle, and a restore lost that record. The owner's retry was forwarded, which the rules allow only if the backup held the owner's own earlier claim. We inferred that from the rules, and did not look into the backup. Then the simulated operator settled it with the backend's recorded response, which was the other user's. No edge can know that, so it is now a [stated limit](../docs/concepts/limits.md#a-restored-ledger-does-not-know-who-paid-a-lost-key). The check was left as it is, so a seed with this story still fails.
