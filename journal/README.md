@@ -121,6 +121,7 @@ They have a ★ in the tables below.
 | [overload](overload.md) | What does an edge do past its capacity? |
 | [handshake-storms](handshake-storms.md) | What does a worker do when thousands of phones connect at once? |
 | [losing-an-edge-at-peak](losing-an-edge-at-peak.md) | Why do the other edges not tip over, and where do they still? |
+| ★ [overload-at-equal-load](overload-at-equal-load.md) | Why did payments fail in a flood, and where is overload still worse than in 0.5.0? |
 | ★ [spare-time-and-windows](spare-time-and-windows.md) | What does an overloaded worker spend its time on, and where does it still collapse? |
 | [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
 

@@ -1,6 +1,6 @@
 # Bulk in spare time, and a window in place of shares
 
-This replaces the two shares of [losing-an-edge-at-peak.md](losing-an-edge-at-peak.md). Its line of pans stays.
+This replaces the two shares of [losing-an-edge-at-peak.md](losing-an-edge-at-peak.md). Its line of pans stays. [A later entry](overload-at-equal-load.md) finds the cause of F2441, and that the comparisons here were not at equal load.
 
 **Problem.** Whole trips past the peak had a small p99 of 14 s. At ten times the peak, payments waited 21 s and some failed (F2441). Fleets that retry at once stayed bad after the cause had gone (F2442).
 
