@@ -59,7 +59,7 @@ At 60,000 requests a second, one run each unless a range is given. About 5,700 p
 | Rarer probes and dials, and slow pings beside a payment | 29 | 187 | 33% | no |
 | That with no halving | 267 | 143 | 57% | no |
 
-The phones were short of CPU in the third and fourth rows. The last four are of a build with less optimisation, which had no run without a switch.
+The phones were short of CPU in the rows of no halving and of no exemption, before the fix. The last four are of a build with less optimisation, which had no run without a switch.
 
 **The halving stays, and it costs rides.** Without it this release would answer as much as 0.5.0 at ten times the peak. But payments' median doubles to 2.6 s, and two of the model's tests fail, with a p99 of 3.3 s where they allow 1.5. Payments come first.
 
@@ -74,6 +74,24 @@ The phones were short of CPU in the third and fourth rows. The last four are of 
 
 So their wait was no regression either, at equal load. In the four runs side by side, `100` had the lower median in three, and failed 2, 0, 37 and 41 payments against 60, 0, 78 and 172. `45` is best in a flood, but after a lost edge it gave a small p99 of 13.5 s, against 1.6. A share that follows the delay might have both, and was not run. At three times the peak and on whole trips, their median is under 0.2 s.
 
+## F2442 on the real programs
+
+The patch's `K_STUBBORN` makes phones that heed no warning and retry with no budget. 370 of them used a worker, and three times as many joined from second 5 to 17, each request with a limit of 15 s. So the flood's last retry came at 32.
+
+In two runs of the release, tiles failed until about second 40, and their p99 was back at 1 s by 56. The worker then ran at 54 to 72%. With 0.5.0's edge, four fifths of the tiles still failed at second 92. So the state no longer lasts, but it takes 24 s to end, and not 5. With limits of 30 s, two shorter runs were not calm when they ended at second 50.
+
+## How full a fleet may run
+
+One of three edges was killed, three runs each. p99s are from 2 s later. The worker's peak measured 5,000 answers a second in one run of the release, so the floods above are 10 to 12 times it.
+
+| Phones | CPU before | The others' after | Small, s | Tiles, s | With a stall of 1.5 s too: CPU before | Small | Tiles |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,100 | 47-53% | 69-72% | 0.25-0.28 | 0.8-0.9 | 51-58% | 0.44-0.57 | 1.4-2.1 |
+| 1,400 | 61-62% | 81-87% | 0.26-0.28 | 0.8-0.9 | 57-69% | 0.56-0.69 | 2.2-3.1 |
+| 1,700 | 75-78% | 96-97% | 0.31-0.33 | 1.4-3.1 | 80-97% | 1.2-1.8 | 21-23 |
+
+So 60% is where a loss with a stall just meets its aims, and 75% where a loss alone does. The floods and the plain loss at 1,700 phones are of the release. The other rows are of 538281f2 with the one constant of the fix changed in its binary.
+
 ## What stands in the way
 
-Phones send seven packets a second each under a ration, and a worker can read two or three of each. No switch above brought the socket's drops under 400,000 in a run. So F2441 stays open for the waits, and needs phones that send less while the edge drops their packets. Between the halving and its absence lies a share that nobody has tried.
+Phones send seven packets a second each under a ration, and a worker can read two or three of each. With the fix, no switch above brought the socket's drops under 600,000 in a run. So F2441 stays open for the waits, and needs phones that send less while the edge drops their packets. Between the halving and its absence lies a share that nobody has tried.
