@@ -72,7 +72,7 @@ The phones were short of CPU in the rows of no halving and of no exemption, befo
 | **With `100`** | 7 | 0.8-5.6 | 0-170 |
 | With `45` | 1 | 0.7 | 0 |
 
-So their wait was no regression either, at equal load. In the four runs side by side, `100` had the lower median in three, and failed 2, 0, 37 and 41 payments against 60, 0, 78 and 172. `45` is best in a flood, but after a lost edge it gave a small p99 of 13.5 s, against 1.6. A share that follows the delay might have both, and was not run. At three times the peak and on whole trips, their median is under 0.2 s.
+So their wait was no regression either, at equal load. In the four runs side by side, `100` had the lower median in three, and failed 2, 0, 37 and 41 payments against 60, 0, 78 and 172. But in the last three of those the edge with `?1` also lacked the fix above, so the number's own gain rests on one run. `45` is best in a flood, but after a lost edge it gave a small p99 of 13.5 s, against 1.6. A share that follows the delay might have both, and was not run. At three times the peak and on whole trips, their median is under 0.2 s.
 
 ## F2442 on the real programs
 
@@ -90,7 +90,7 @@ One of three edges was killed, three runs each. p99s are from 2 s later. The wor
 | 1,400 | 61-62% | 81-87% | 0.26-0.28 | 0.8-0.9 | 57-69% | 0.56-0.69 | 2.2-3.1 |
 | 1,700 | 75-78% | 96-97% | 0.31-0.33 | 1.4-3.1 | 80-97% | 1.2-1.8 | 21-23 |
 
-So 60% is where a loss with a stall just meets its aims, and 75% where a loss alone does. The floods and the plain loss at 1,700 phones are of the release. The other rows are of 538281f2 with the one constant of the fix changed in its binary.
+So 60% is where a loss with a stall is at the edge of its aims, and 75% where a loss alone is. The floods and the plain loss at 1,700 phones are of the release. The other rows are of 538281f2 with the one constant of the fix changed in its binary.
 
 ## What stands in the way
 
