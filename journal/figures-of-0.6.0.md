@@ -133,6 +133,52 @@ One tile failed, in the first run with a frozen edge on `city`. The count includ
 | An edge | 1047, 1003, 699 | 1022, 724, 986 | 1022, 801, 700 |
 | A backend | 797, 887, 905 | 992, 1134, 1016 | 771, 774, 906 |
 
+## After the last fixes
+
+Commit de54690f, whose crates are those of f09787ab, and 0.5.0 ran in turn, three times each. The host took under 8 s from any turn. No answer was wrong, and no request of a whole trip failed. Each turn had three of the seeds 1101 to 1109.
+
+| Small p99 on whole trips, ms | 0.6.0 | 0.5.0 | Geometric mean of the ratios | Its standard error |
+| --- | --- | --- | --- | --- |
+| city | 387 343 348 336 387 390 352 345 438 | 390 375 370 328 358 428 362 439 444 | 0.953 | 0.030 |
+| airport | 444 409 424 441 439 472 411 397 431 | 441 455 428 419 408 472 414 456 448 | 0.981 | 0.023 |
+| indoors-weak | 3437 3449 3555 3715 3299 3701 3617 3656 3621 | 3434 3449 3430 3475 3553 3705 3561 3678 3731 | 1.001 | 0.013 |
+| train-b | 7975 7070 6566 8262 7623 7528 9093 9683 7700 | 8716 6992 6566 7897 8163 7291 8446 8184 7983 | 1.015 | 0.026 |
+| train-a | 27001 28115 25608 28606 25051 28852 27902 23118 28606 | 26935 27886 25772 28082 25051 28656 27656 22938 28180 | 1.007 | 0.003 |
+
+So no recording is 3% worse, but nine seeds cannot rule that out on `train-b`.
+
+| `scale.py cpu --links city`, µs an answer | Packaged | Default | 0.5.0 | nginx |
+| --- | --- | --- | --- | --- |
+| Rush hour | 141, 129, 128 | 151, 141, 147 | 175, 160, 171 | 316, 301, 308 |
+| Its small p99 in ms | 286, 276, 273 | 268, 275, 218 | 272, 213, 268 | 43057, 40894, 40993 |
+| Its ride updates alone | 307, 280, 269 | 351, 316, 305 | 458, 411, 409 | 553, 513, 487 |
+| Their p99 in ms | 268, 274, 282 | 262, 275, 262 | 264, 270, 253 | 1895, 1674, 1588 |
+| `protocols.py`, `h2 h2c PUT large` | 23800, 27000, 27000 | 23000, 23800, 27800 | 39200, 35000, 34000 | 16600, 15200, 17000 |
+
+The first attempt at those rows ran into our own limit of 150 s. nginx takes over 40 s to work off ten seconds of rush hour, which probably explains those of `scale.py`. `stored.py` had failed there too, probably because nginx had no `/var/lib/nginx`.
+
+| `stored.py`, µs a request | Plain | zstd | gzip | nginx's gzip |
+| --- | --- | --- | --- | --- |
+| Cached, 2 kB | 35, 34, 38 | 41, 36, 42 | 35, 37, 43 | 62, 72, 94 |
+| Cached, 50 kB | 50, 57, 63 | 45, 45, 48 | 51, 43, 65 | 675, 578, 562 |
+| Not cached, 2 kB | 101, 85, 80 | 162, 133, 132 | 147, 155, 141 | 73, 85, 78 |
+| Not cached, 50 kB | 114, 113, 103 | 492, 442, 479 | 733, 711, 749 | 539, 509, 537 |
+
+| `faults.py` and `failover.py` | 0.6.0 | 0.5.0 |
+| --- | --- | --- |
+| Writes' p99 after a tunnel of 12 s, in s | 0.68, 0.67, 0.58 | 0.59, 0.65, 0.62 |
+| After 40 s | 1.26, 1.38, 1.24 | 1.32, 1.38, 1.48 |
+| Begun at a sick edge | 0, 1, 3 | 6, 0, 6 |
+| Open writes after a pause, p99 / worst in s | 0.87 / 1.27, 0.91 / 1.33, 0.94 / **2.88** | 0.99 / 1.26, 0.94 / 1.21, 0.94 / 1.47 |
+| Failed after short rests | 475, 470, 465 | 472, 470, 469 |
+| A killed edge: p99 of the next 5 s / of those begun there | 0.58 / 0.65, 0.59 / 0.64, 0.56 / 0.61 | 0.53 / 0.58, 0.59 / 0.63, 0.56 / 0.60 |
+| A frozen edge | 0.55 / 0.60, 0.57 / 0.60, 0.56 / 0.59 | 0.54 / 0.60, 0.57 / 0.60, 0.54 / 0.58 |
+| A download of 20 MB, in s | 22.7, 22.7, 22.6 | 22.7, 22.9, 22.6 |
+
+**Writes after the long tunnel take about twice as long as in 0.4.0,** which had 0.68 to 0.76 s. 0.5.0 has the same as 0.6.0. These scenes had only two cores, on a link that now has an MTU, so the cause may not be in the code. We did not look for it, or for that of the one write of 2.88 s.
+
+The tables of [where the time goes](where-the-time-goes.md) and of [one edge at its target](one-edge-at-its-target.md#where-the-time-goes) stand, since none of these runs was at their size.
+
 ## What left the manual
 
 The columns of 0.3.0 and 0.4.0 are in [figures-of-0.4.0](figures-of-0.4.0.md), and 0.5.0 beside 0.4.0 is in [cost-of-the-fixes](cost-of-the-fixes.md#050). The ratios on a busy Xeon are in [a-beat-by-distance](a-beat-by-distance.md#beside-050-and-nginx). The page as it stood at 538281f2 has the rest.
