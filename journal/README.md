@@ -121,7 +121,7 @@ They have a ★ in the tables below.
 | [overload](overload.md) | What does an edge do past its capacity? |
 | [handshake-storms](handshake-storms.md) | What does a worker do when thousands of phones connect at once? |
 | [losing-an-edge-at-peak](losing-an-edge-at-peak.md) | Why do the other edges not tip over, and where do they still? |
-| ★ [overload-at-equal-load](overload-at-equal-load.md) | Why did payments fail in a flood, and where is overload still worse than in 0.5.0? |
+| [overload-at-equal-load](overload-at-equal-load.md) | Why did payments fail in a flood, and where is overload still worse than in 0.5.0? |
 | ★ [spare-time-and-windows](spare-time-and-windows.md) | What does an overloaded worker spend its time on, and where does it still collapse? |
 | [rationing](rationing.md) | Who holds small requests back when an edge is far past its peak? |
 
@@ -262,7 +262,9 @@ They have a ★ in the tables below.
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the fixes cost? |
 | [manual](manual.md) | What left the manual, and why is it no shorter? |
 | [manual-read-back](manual-read-back.md) | What did a first reading of the manual get wrong? |
-| [figures-of-0.4.0](figures-of-0.4.0.md) | Which runs are behind today's waits? |
+| [figures-of-0.4.0](figures-of-0.4.0.md) | Which runs were behind 0.4.0's waits? |
 | [edge-figures-of-0.4.0](edge-figures-of-0.4.0.md) | The same, for one edge's CPU, memory and capacity |
 | [records-of-0.4.0](records-of-0.4.0.md) | Which of 0.4.0's recorded faults showed? |
+| [figures-of-0.6.0](figures-of-0.6.0.md) | Which runs are behind today's figures? |
+| [packages](packages.md) | How is each package built, and tried outside the checkout? |
 | [release-0.3.0](release-0.3.0.md) | Which checks did 0.3.0 pass and fail? |
