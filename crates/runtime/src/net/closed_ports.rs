@@ -3,7 +3,7 @@
 //! A firewall on the way can say the same of a server that is alive. So only a report from the very address that a
 //! packet was sent to counts.
 
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::os::fd::{AsFd, AsRawFd};
 
@@ -25,7 +25,9 @@ pub(super) fn take(socket: &impl AsFd) -> bool {
     let mut control = vec![0; 256];
     let mut is_closed = false;
     let flags = MsgFlags::MSG_ERRQUEUE | MsgFlags::MSG_DONTWAIT;
-    while let Ok(report) = recvmsg::<SockaddrStorage>(socket, &mut [], Some(&mut control), flags) {
+    // Given no buffer at all, qemu-user reports a message without asking the kernel.
+    let mut packet = [IoSliceMut::new(&mut [])];
+    while let Ok(report) = recvmsg::<SockaddrStorage>(socket, &mut packet, Some(&mut control), flags) {
         let destination = report.address.as_ref().and_then(ip_of);
         for message in report.cmsgs().into_iter().flatten() {
             let (error, reporter) = match message {
