@@ -16,9 +16,13 @@ The first wheel failed. With maturin's `strip = true` the generator finds no met
 
 With no NDK, the AAR under test holds a library for Linux, under the ABI `host`. With no Maven Central, local jars stand in for the POM's dependencies, under coordinates that the check spells out by itself. So a dependency that the POM lacks fails the check, but a wrong version that both name would not.
 
+## Saved tickets on phones
+
+`boring-sys` builds BoringSSL with the NDK's cmake files, or with Xcode's SDK, and neither could be had. As a trial, we compiled the 407 source files of its crypto and ssl libraries for `aarch64-linux-android24`, with clang 14, bionic's headers of March 2025 and the headers of libc++ 14. All compiled. That says nothing of the NDK's cmake files, of bindgen or of the link, and nothing was tried for iOS. So the packages keep saved tickets by default, and `SAVED_TICKETS=no` gives the build that is known to compile.
+
 ## Keeping `.ci/release` short
 
-Its builds run side by side, and each keeps its dependencies between runs. The profile is kept until the program changes. Only the fresh clone is built optimised: the installs from git and from crates are there to show that no file is missing.
+Its builds run side by side, and each keeps its dependencies between runs. The profile is kept until the program changes. Only the fresh clone is built optimised: the installs from git and from crates are there to show that no file is missing. Under qemu, eight tests of two models with no I/O took five minutes, and are now left to `.ci/run`.
 
 ## The Kotlin tests' margin
 

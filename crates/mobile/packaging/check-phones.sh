@@ -20,7 +20,8 @@ arm=(env TARGET_CC=aarch64-linux-gnu-gcc CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_
     "CARGO_TARGET_AARCH64_UNKNOWN_LINUX_GNU_RUNNER=qemu-aarch64 -L /usr/aarch64-linux-gnu"
     cargo test --quiet --locked --target aarch64-unknown-linux-gnu --package larkwire)
 if [[ $step == test ]]; then
-    "${arm[@]}" --package larkwire-runtime --lib
+    # These two models do no I/O, and would take the emulator five minutes.
+    "${arm[@]}" --package larkwire-runtime --lib -- --skip navigator::tests::fleet:: --skip in_every_order_of_events
     # qemu-user has no socket filters for the server, and cannot start the second program that two tests need.
     # The threads of one emulated process hold each other up, so each of these gets a process of its own.
     "${arm[@]}" --test client -- --list --skip server:: --skip proxy:: --skip suspension:: | sed -n 's/: test$//p' |
