@@ -51,11 +51,13 @@ async fn close_the_port_under(
 
 #[tokio::test]
 async fn a_closed_port_ends_a_write_early_and_a_read_waits_for_it_to_open() {
-    let (_, write) = close_the_port_under(&mut Site::new(), Method::POST).await;
-    let closed = Instant::now();
+    let mut site = Site::new();
+    // The client counts from its first unanswered packet, which can leave before the port has closed.
+    let began = Instant::now();
+    let (_, write) = close_the_port_under(&mut site, Method::POST).await;
     let ended = timeout(Duration::from_secs(30), write).await.expect("it waits for its deadline");
     assert_eq!(ended.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
-    assert!(closed.elapsed() >= Duration::from_secs(20));
+    assert!(began.elapsed() >= Duration::from_secs(20));
 }
 
 #[tokio::test]
