@@ -200,6 +200,19 @@ Linux shares CPUs out by session. Each server had a session of its own, and all 
 
 **`guards` found F2840.** A path that a route had closed stayed open through a second rewrite, if the route around it rewrote too. Strangers got 200 nine times. With the fix, the eight new scenes passed on cf6d68e1 with seed 602.
 
+### The final check
+
+All 71 scenes ran once, on a release build of 8d1b58c4, whose crates are those of f09787ab. The seed was 603, and they ran in two groups, each ten at once on 16 cores. Only 3c14bd53 changed the product afterwards, in how it reads a socket's error queue.
+
+They had 1,461 faults and 837,882 requests. None of 112,626 payments ran twice, no guard let a stranger in, and all 105 seeded violations were caught. The run **failed** in six scenes, and found no new bug.
+
+| Scenes | What broke | Reason |
+| --- | --- | --- |
+| `shard-laggard`, `shard-storm` | `replays`, 7 times | F1272 |
+| `crowd`, `pressure` | `deadlines`, 2,306 times | The phones were short of CPU. The latest request of `pressure` was 3 s late when its phones were suspended for 16 s more. Played alone with the same seed, both scenes passed |
+| `live` | `exact_responses`, once | The rule was behind the manual. An event stream ended after a whole event, 20.6 s into its edge's drain, which tells streams to move after 15 s. The rule now allows that in the last half of a drain, and the same record passes. A stream that ends in the first half is a new seeded violation |
+| `everything` | `features_are_used`, once | By chance, no download met a new version there. Both `downloads` scenes had some |
+
 ### Wrong guesses
 
 - *A starved edge answers payments sooner than tiles.* It starts them sooner, but a payment then takes several more steps. With each edge running for 1 ms in 50, median waits were 0.38 s for rides, 0.66 s for tiles and 0.96 s for payments. `tiles_give_way` failed twice on that comparison while it was being written. It now compares rides with tiles, and demands only an answer for each payment.
@@ -216,3 +229,5 @@ Linux shares CPUs out by session. Each server had a session of its own, and all 
 | The upgrade's drills in the wrong order | The migration counts as a cause of doubts | Justified by the runbook, but wider: it would also excuse a doubt of the upgraded edge from those seconds |
 | OkHttp's stacks of interceptors | Only a token request that meets the manual's conditions is excused, by a mark in its URL | As strict as before such requests were allowed, for every other write |
 | The Kotlin suites | They run in three JVMs, each under the guard of 600 s | No assertion changed, and every suite still runs. Together they have more time |
+| The fuzzers `http2_sections` and `take_over` | One lets its reader yield, and the other leaves out the `:status` that a head now begins with | As strict |
+| `evidence`, a closed port ends a write | Its lower bound of 20 s counts from before the connection, and not from the port's close | Justified: the client counts from its first unanswered packet. It is looser by the time that connecting takes |

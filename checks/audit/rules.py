@@ -25,6 +25,7 @@ WAKING_SECONDS = 2
 # A connection is promised to work again this long after an outage.
 RECOVERY_SECONDS = 1.5
 STORED_BYTES = 64 << 10
+DRAIN_SECONDS = 30
 OFFERS_A_SECOND = 10
 # The longest that a payment takes from its claim to its record, with no fault, and a second for the rounding of `list`.
 PAYMENT_SECONDS = 4
@@ -150,9 +151,10 @@ def exact_responses(record: Record) -> Cases:
 
 
 def was_told_to_move(record: Record, send: Send, run: Json) -> bool:
-    """It is an event stream that ended after a whole event, during a take-over."""
+    """It is an event stream that ended after a whole event, during a take-over or in the last half of a drain."""
     faults = record.faults("take-over", "spoilt-take-over")
     is_near = any(fault["start"] < send.ended < fault["start"] + 20 for fault in faults)
+    is_near |= any(it["start"] + DRAIN_SECONDS / 2 < send.ended < it["end"] for it in record.faults("restart edge"))
     return is_near and send.ending["body"] in run.get("whole_events", [])
 
 

@@ -139,6 +139,14 @@ def ask_for_rest(is_first: bool = False, tag: str | None = None) -> Seed:
     return seed
 
 
+def end_stream_early(record: Record) -> None:
+    send = answered(record, "ride")
+    send.ending["body"] = "0"
+    for run in record.runs_of[send.order.call]:
+        run["whole_events"] = ["0"]
+    record.facts["faults"] = [{"name": "restart edge0", "start": send.ended - 14, "end": math.inf}]
+
+
 def lose_handle(record: Record) -> None:
     answered(record, "payment").endings = [{"outcome": "OutcomeUnknown"}]
 
@@ -306,6 +314,7 @@ SEEDS: list[tuple[rules.Rule, str, Seed]] = [
     (rules.exact_responses, "a header lost", lambda r: answered(r, "tile").ending["headers"].remove(["x-empty", ""])),
     (rules.exact_responses, "another's", lambda r: answered(r, "ride").ending.update(answered(r, "ride", 1).ending)),
     (rules.exact_responses, "a cut body", lambda r: [run.update(broken=True) for run in r.runs]),
+    (rules.exact_responses, "a stream ends in the first half of a drain", end_stream_early),
     (rules.cache_is_true, "not shareable", share("max-age=9")),
     (rules.cache_is_true, "stale", share(age=11)),
     (rules.cache_is_true, "purged", share(age=3, purged=True)),
