@@ -165,6 +165,15 @@ node.start()
         Original(path, program)
     }
 
+    /// Starts a killed node with its hooks as they are. An ordinary start puts fresh ones in place.
+    pub(crate) async fn start_with_its_hooks(&self, node: &str) {
+        const START: &str = "
+import pathlib, sys, nodes
+nodes.Cluster.load(pathlib.Path(sys.argv[1])).nodes()[int(sys.argv[2])].members()[0].start()
+";
+        self.run_in_rig(START, node).await;
+    }
+
     /// Starts a killed node, one of whose hooks begins with `line` from the first.
     pub(crate) async fn start_with_prefixed_hook(&self, node: &str, hook: &str, line: &str) {
         const START: &str = "
