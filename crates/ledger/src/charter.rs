@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::History;
 use crate::key::KeyId;
 use crate::record::{Record, Tail};
+use crate::recovery::Recovery;
 use crate::safeguard::Safeguard;
 use crate::{Error, Key, random, signs};
 
@@ -45,6 +46,8 @@ pub(crate) struct Charter {
     pub(crate) format_3: Option<Format3>,
     #[serde(skip_deserializing)]
     pub(crate) history: History,
+    #[serde(skip_deserializing)]
+    pub(crate) recovery: Recovery,
 }
 
 /// When a ledger came to format 3, by its stamps. A ledger that was made in it has zeros.
@@ -116,6 +119,7 @@ impl Record for Membership {
         self.charter.open_losses = tail.next()?;
         self.charter.format_3 = tail.next()?;
         self.charter.history = tail.next()?;
+        self.charter.recovery = tail.next()?;
         Ok(())
     }
 }
@@ -135,6 +139,7 @@ impl Charter {
             open_losses: Some(Vec::new()),
             format_3: Some(Format3::default()),
             history: History::default(),
+            recovery: Recovery::default(),
         };
         charter.even_out();
         charter.slots.iter_mut().for_each(|slot| slot.from = None);
@@ -256,6 +261,20 @@ impl Charter {
         }
         self.note_homes();
         has_moved
+    }
+
+    /// The slots that have come to `shard` since it had the charter `own`, each with a shard that still holds its
+    /// earlier rows. A move copies rows, and removes none.
+    pub(crate) fn arrivals_since(&self, own: &Self, shard: usize) -> Vec<(usize, usize)> {
+        let at_rest = Slot { home: shard, from: None };
+        let mut arrivals = Vec::new();
+        for (slot, (now, then)) in self.slots.iter().zip(&own.slots).enumerate() {
+            if *now == at_rest {
+                let former = if then.home == shard { then.from } else { Some(then.home) };
+                arrivals.extend(former.map(|former| (slot, former)));
+            }
+        }
+        arrivals
     }
 
     /// Call it after a change of [`slots`](Self::slots).

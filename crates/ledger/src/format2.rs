@@ -22,6 +22,10 @@ pub(crate) async fn upgrade(stores: &mut Stores) -> Result<bool, Error> {
     let charter = stores.charter()?.clone();
     if charter.format_3.is_some() {
         stores.publish().await?;
+        // An earlier release of this format may have installed the stores' functions.
+        for shard in stores.shards() {
+            stores.upgrade(shard).await?;
+        }
         return Ok(false);
     }
     charter.check_all_listed(stores.shards().len())?;

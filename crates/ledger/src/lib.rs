@@ -62,6 +62,7 @@ mod pin;
 mod question;
 mod random;
 mod record;
+mod recovery;
 mod rules;
 mod safeguard;
 mod seal;

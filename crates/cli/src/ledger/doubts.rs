@@ -13,6 +13,7 @@ use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State
 use larkwire_ledger::{AttemptId, Key, Options, Response};
 use serde_json::{Value, json};
 
+use super::living::check_is_dead;
 use crate::{process, values};
 
 #[derive(clap::Subcommand)]
@@ -246,6 +247,12 @@ impl Resolve {
                  restored or moved; look it up in the backend's records again"
             )
         };
+        ensure!(
+            self.body.is_none() || !may_be_anothers(claim) || matches!(self.claim, Some(Name::Attempt(_))),
+            "the claim on {key} may have come back with a backup, and another caller may have paid with that key since; \
+             give the `larkwire-attempt` of the backend's record with --attempt, or settle it without a body"
+        );
+        check_is_dead(claim, &resolution).map_err(|why| anyhow::anyhow!("cannot settle {key}: {why}"))?;
         match operator.resolve(claim, resolution).await {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
                 Err(may_have_settled(self.selector.key.as_encoded_bytes(), claim.id(), error))
@@ -263,6 +270,11 @@ impl Resolve {
         let body = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?.into();
         ran_with(Response { status, headers: self.header.clone(), body })
     }
+}
+
+/// Whether a run of the claim's key may be another caller's. Only the attempt then shows that it is the claim's own.
+pub(super) fn may_be_anothers(claim: &Unsettled) -> bool {
+    claim.may_be_restored && claim.key.user().is_none()
 }
 
 pub(super) fn ran_with(response: Response) -> anyhow::Result<Resolution> {

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use larkwire_ledger::operator::{Resolution, Unsettled};
 use larkwire_ledger::{AttemptId, Response};
 
-use super::doubts::{is_spelling, printable};
+use super::doubts::{is_spelling, may_be_anothers, printable};
 use super::records::{Record, Says, meanings_of_user};
 
 const BOTH: &str =
@@ -20,6 +20,8 @@ const OTHER_ATTEMPT: &str =
 const OTHER_SCOPE: &str = "the records of its key name another `host` or `user`";
 const NO_SCOPE: &str = "a record says that its key ran, and not whose it was; add `attempt`, or `host` and on a per-user \
                         host `user`, or give --host";
+const RESTORED: &str = "its claim may have come back with a backup, and the record may be of another caller who paid with \
+                        that key since; export the request's `larkwire-attempt` as `attempt`";
 const NO_ATTEMPT: &str = "a failure that names no attempt may be an earlier one's; export the request's `larkwire-attempt` \
                           as `attempt`, or look it up by hand and use `resolve`";
 const TURNED_AWAY: &str = "its record has a status that asks for another attempt; if that came before the handler acted, \
@@ -113,6 +115,12 @@ impl Evidence {
             (_, None, None) => self.hint = Some(NO_ATTEMPT),
             (Scope::Unnamed, Some(_), _) => self.may_have_run = Some(NO_SCOPE),
             (Scope::Same, Some(_), Some(_)) => self.may_have_run = Some(OTHER_ATTEMPT),
+            (Scope::Same, Some(outcome), None)
+                if may_be_anothers(claim)
+                    && (record.user.is_some() || matches!(outcome, Resolution::Ran(_))) =>
+            {
+                self.may_have_run = Some(RESTORED);
+            }
             (Scope::Same, Some(outcome), None) => self.add_run(outcome),
         }
     }

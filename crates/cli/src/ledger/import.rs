@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use larkwire_ledger::operator::Operator;
+use larkwire_ledger::operator::{Operator, Overlap};
 use larkwire_ledger::{Key, KeyError};
 use serde_json::json;
 
@@ -18,9 +18,12 @@ pub(super) struct Args {
     /// The keys, or - for standard input: one on each line, CSV with a heading, or JSON objects. The fields are key, and
     /// if need be host and user. A row whose `ran` is false is left out
     keys: PathBuf,
-    /// The host of the keys, if they have no `host` column
+    /// The host that clients sent these keys to. Without it, each row needs a `host` that the ledger knows
     #[arg(long)]
     host: Option<String>,
+    /// After a loss, take a host's keys although the ledger holds none of them, so nothing shows that they were read rightly
+    #[arg(long)]
+    no_overlap: bool,
     /// Read the file, and change nothing
     #[arg(long)]
     dry_run: bool,
@@ -31,41 +34,66 @@ pub(super) async fn run(args: &Args, location: &str) -> Result<Vec<Line>> {
     eprintln!("Ledger: {}", operator.name());
     // The file is read whole first, so that a bad line changes nothing.
     let mut keys = operator.paid_keys()?;
-    let mut rows_by_host = BTreeMap::<String, u64>::new();
     export::read(&args.keys, LastLine::MayBeOpen, |row| {
         if records::ran(row)? != Some(false) {
-            let host = args.host_of(row)?;
-            for key in keys_of(row, &host)? {
-                keys.add(&key).map_err(|error| {
-                    anyhow::anyhow!(
-                        "{error}; export it as `user`, in quotes or as JSON if it could pass for a null"
-                    )
-                })?;
-            }
-            *rows_by_host.entry(host).or_default() += 1;
+            keys.add_spellings(&keys_of(row, &args.host_of(row)?)?).map_err(|error| {
+                anyhow::anyhow!(
+                    "{error}; export it as `user`, in quotes or as JSON if it could pass for a null"
+                )
+            })?;
         }
         Ok(())
     })?;
-    let rows: u64 = rows_by_host.values().sum();
-    ensure!(rows > 0, "{} holds no paid key", args.keys.display());
+    let overlaps = operator.overlaps(&keys).await?;
+    ensure!(!overlaps.is_empty(), "{} holds no paid key", args.keys.display());
+    let has_lost_commits = !operator.lost_shards().await?.is_empty();
+    for overlap in &overlaps {
+        args.check(overlap, has_lost_commits)?;
+    }
     if !args.dry_run {
         operator.import(keys).await.context("some of the keys may not have been imported")?;
     }
     let verb = if args.dry_run { "would be" } else { "were" };
-    // The ledger knows no list of hosts, so only the operator can see that one is mistyped.
-    let hosts =
-        Vec::from_iter(rows_by_host.iter().map(|(host, rows)| format!("{rows} of {host}"))).join(", ");
+    let rows: usize = overlaps.iter().map(|it| it.keys).sum();
+    let held: usize = overlaps.iter().map(|it| it.held).sum();
+    let by_host = BTreeMap::from_iter(overlaps.iter().map(|it| (&it.host, it.keys)));
+    let hosts = Vec::from_iter(by_host.iter().map(|(host, rows)| format!("{rows} of {host}"))).join(", ");
     Ok(vec![Line {
-        json: json!({ "keys": rows, "hosts": rows_by_host, "dry_run": args.dry_run }),
-        text: format!("Keys that {verb} imported: {rows} ({hosts})."),
+        json: json!({ "keys": rows, "held": held, "hosts": by_host, "dry_run": args.dry_run }),
+        text: format!("Keys that {verb} imported: {rows} ({hosts}). The ledger held {held} of them already."),
     }])
 }
 
 impl Args {
+    /// A key under another host or spelling protects nothing. Keys that match the ledger's own show that there is neither.
+    fn check(&self, Overlap { host, is_known, held, .. }: &Overlap, has_lost_commits: bool) -> Result<()> {
+        ensure!(
+            *is_known || self.host.is_some(),
+            "the ledger has had no key of {host}, which may be a backend's own name; export the host that clients send, \
+             or if this is it, import its keys alone with --host"
+        );
+        if *held > 0 || !has_lost_commits || self.no_overlap {
+            return Ok(());
+        }
+        ensure!(
+            *is_known,
+            "the ledger has had no key of {host}; check that name. If the host was per user, declare that first with \
+             `larkwire ledger scope`. If it was shared, and is newer than the backup, add --no-overlap"
+        );
+        bail!(
+            "the ledger holds none of these keys of {host}, so the export may have changed them; export from before the \
+             backup on, with each key and user as the client sent it. If there is no earlier key, add --no-overlap"
+        )
+    }
+
     fn host_of(&self, row: &Row<'_>) -> Result<String> {
-        let host =
-            row.host()?.or(self.host.as_deref()).context("it has no `host`; export that, or give --host")?;
-        let host = host_name(host);
+        let host = match (row.host()?.map(host_name), self.host.as_deref().map(host_name)) {
+            (Some(own), Some(given)) if own != given => bail!(
+                "its `host` is {own}, and --host is {given}; leave the column out if it has a backend's own name, or \
+                 leave --host out if the file is of several hosts"
+            ),
+            (own, given) => own.or(given).context("it has no `host`; export that, or give --host")?,
+        };
         ensure!(
             host.parse::<http::uri::Authority>().is_ok() && !host.contains('*'),
             "{host:?} is not a host; write its name alone"
@@ -75,15 +103,15 @@ impl Args {
 }
 
 /// A key with a backslash may be as it was sent, or as `list` prints it. The spaces round a user may be the export's or the
-/// token's, and so may its escapes. Keeping each is safe.
+/// token's, and so may its escapes. A column of UUIDs keeps no letter case. Keeping each is safe.
 fn keys_of(row: &Row<'_>, host: &str) -> Result<Vec<Key>> {
     let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
-    let mut users =
-        Vec::from_iter(row.spellings("user")?.into_iter().flat_map(records::meanings_of_user).map(Some));
+    let meanings = row.spellings("user")?.into_iter().flat_map(records::meanings_of_user).collect();
+    let mut users = Vec::from_iter(with_both_cases(meanings).into_iter().map(Some));
     if users.is_empty() {
         users.push(None);
     }
-    let spellings = readings(&text);
+    let spellings = with_both_cases(readings(&text));
     let mut keys = Vec::new();
     for (user, spelling) in
         users.iter().flat_map(|user| spellings.iter().map(move |it| (user.as_deref(), it)))
@@ -100,4 +128,18 @@ fn keys_of(row: &Row<'_>, host: &str) -> Result<Vec<Key>> {
         }
     }
     Ok(keys)
+}
+
+fn with_both_cases(mut spellings: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
+    if let Some(uuid) = spellings.iter().find(|text| is_uuid(text)) {
+        spellings.extend([uuid.to_ascii_lowercase(), uuid.to_ascii_uppercase()]);
+    }
+    spellings.sort_unstable();
+    spellings.dedup();
+    spellings
+}
+
+fn is_uuid(text: &[u8]) -> bool {
+    let groups = || text.split(|&byte| byte == b'-');
+    groups().map(<[u8]>::len).eq([8, 4, 4, 4, 12]) && groups().flatten().all(u8::is_ascii_hexdigit)
 }

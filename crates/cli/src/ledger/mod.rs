@@ -4,6 +4,7 @@ mod doubts;
 mod evidence;
 mod export;
 mod import;
+mod living;
 mod locations;
 mod reconcile;
 mod records;

@@ -12,6 +12,7 @@ use super::doubts::{
 };
 use super::evidence::{Finding, Inquiry};
 use super::export::{self, LastLine};
+use super::living::check_is_dead;
 use super::records::Record;
 use crate::process;
 
@@ -75,7 +76,8 @@ pub(super) async fn run(args: &Args, location: &str, json: bool) -> Result<ExitC
                 let edge = claim.claimant.id();
                 // A list of dead edges says nothing of the others that have held a claim. Those of an old one have all ended.
                 let is_dead = args.dead_edge.contains(&edge) && (!claim.reclaimed || claim.is_old);
-                Ok(Resolution::DidNotRun { dead_edge: is_dead.then_some(edge) })
+                let resolution = Resolution::DidNotRun { dead_edge: is_dead.then_some(edge) };
+                check_is_dead(claim, &resolution).map(|()| resolution)
             }
         };
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));

@@ -71,25 +71,11 @@ pub(super) fn ran(row: &Row<'_>) -> Result<Option<bool>> {
 
 pub(super) fn key(row: &Row<'_>) -> Result<Option<Vec<u8>>> {
     let name = KEY_COLUMNS[usize::from(row.field(KEY_COLUMNS[0])?.is_none())];
-    let key = match row.field(name)? {
-        Some(Field::Json(source)) if source.parse::<f64>().is_ok() => {
-            ensure!(
-                !source.contains(['.', 'e', 'E']),
-                "its key {source} may be rounded; export it as a string"
-            );
-            Some(source.as_bytes())
-        }
-        _ => row.identifier(name)?,
-    };
-    let Some(key) = key.map(Key::bare_text) else { return Ok(None) };
+    let Some(key) = row.identifier(name)?.map(Key::bare_text) else { return Ok(None) };
     let text = String::from_utf8_lossy(&key);
     ensure!(
         !key.iter().any(u8::is_ascii_control),
         "its key {text:?} has a control character; export the keys as plain text"
-    );
-    ensure!(
-        !(text.contains('+') && text.replace(',', ".").parse::<f64>().is_ok() && !text.starts_with('+')),
-        "its key {text} is a rounded number; export the keys as text"
     );
     ensure!(key.len() <= Key::MAX_BYTES, "its key is over {} bytes", Key::MAX_BYTES);
     Ok(Some(key))

@@ -4,15 +4,16 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use larkwire_ledger::operator::Operator;
+use larkwire_ledger::operator::{Operator, Waiver};
 use larkwire_ledger::{WitnessFolder, Witnessed};
 use serde_json::json;
 
 use super::Line;
+use super::doubts::host_name;
 
 pub(super) const AFTER_LOSSES: &str = "Commits were lost, or the ledger is a copy or may be a backup. So new keys of \
     third-party clients, and those that apps choose, are refused. First give `larkwire ledger import` the keys that the \
-    backends have paid, or those that the ledger lacks can run again. Then run `larkwire ledger identity --accept-loss`.";
+    backends have paid, for each host. Then run `larkwire ledger identity --accept-loss`.";
 
 #[derive(clap::Subcommand)]
 pub(super) enum Command {
@@ -25,9 +26,13 @@ pub(super) enum Command {
         #[arg(long, requires = "change")]
         shard: Vec<usize>,
         /// After a loss, a move or a long unclean stop, let third-party clients, and apps that choose their own keys, pay
-        /// again. Their retries of lost keys then run twice. This also states that no edge can pay at a store that was replaced or copied
+        /// again. After a restore or a replacement, each host first needs `import`. This also states that no edge can pay at a store that was replaced or copied
         #[arg(long, conflicts_with = "change")]
         accept_loss: bool,
+        /// State that nobody retries this host's lost payments, which would run twice. Repeat it, or give '*' for every host
+        /// that has had no import
+        #[arg(long, requires = "accept_loss", value_name = "HOST")]
+        no_import: Vec<String>,
         #[arg(long, hide = true)]
         old_stores_stopped: bool,
     },
@@ -57,7 +62,7 @@ pub(super) enum Command {
 
 pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
     let line = match command {
-        Command::Identity { change, shard, accept_loss, old_stores_stopped } => {
+        Command::Identity { change, shard, accept_loss, no_import, old_stores_stopped } => {
             ensure!(
                 !old_stores_stopped,
                 "leave out --old-stores-stopped: no timer ends the refusal of lost keys, and --accept-loss states that \
@@ -67,8 +72,14 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
                 true => Operator::after_restore(location, &shard).await?,
                 false => Operator::open(location).await?,
             };
-            let stamp = if accept_loss { operator.accept_loss().await? } else { operator.stamp().await? };
+            let stamp = match accept_loss {
+                true => operator.accept_imported_loss(&waiver(&no_import)).await?,
+                false => operator.stamp().await?,
+            };
             let lost_shards = tell_of_losses(&mut operator).await?;
+            if lost_shards.is_empty() && operator.moving_slots() > 0 {
+                eprintln!("Some slots still need their former shards. Run `larkwire ledger spread`.");
+            }
             let identity = format!("{:016x}", stamp.ledger);
             let json = json!({ "identity": identity, "clock": stamp.time, "lost_shards": lost_shards });
             Line { json, text: identity }
@@ -100,6 +111,13 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
         }
     };
     Ok(vec![line])
+}
+
+fn waiver(hosts: &[String]) -> Waiver {
+    if hosts.iter().any(|host| host == "*") {
+        return Waiver::All;
+    }
+    Waiver::Hosts(hosts.iter().map(|host| host_name(host)).collect())
 }
 
 fn witnesses(location: &str, discard: bool, folder: Option<PathBuf>) -> Result<Vec<Line>> {

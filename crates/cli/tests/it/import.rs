@@ -18,7 +18,12 @@ async fn the_manuals_steps_let_new_keys_run_and_no_lost_one() {
     let commands = manual.lines().map(str::trim).filter(|line| line.starts_with("larkwire "));
     for command in commands.skip_while(|line| !line.starts_with("larkwire ledger import")).take(2) {
         assert_eq!(desk.status(B).await, Status::MayBeLost);
-        desk.shell(&command.replace("HOST", HOST)).await;
+        let waiver = if command.contains("--accept-loss") {
+            format!(" --no-import {USERS_HOST}")
+        } else {
+            String::new()
+        };
+        desk.shell(&(command.replace("HOST", HOST) + &waiver)).await;
     }
     assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Absent]);
     assert_eq!(desk.status(C).await, RAN);
@@ -32,14 +37,16 @@ async fn lists_csv_and_json_give_the_same_keys() {
         (format!("Idempotency-Key;Amount, EUR;Host\r\n{A};7,40;Rides.Example:443\r\n;;\r\n"), ""),
         (format!("key\thost\tuser\n{A}\tNULL\tNULL\n"), AT_HOST),
         (format!("ran\tkey\nt\t{A}\nf\t{B}"), AT_HOST),
-        (format!("{{\"key\":\"{A}\",\"host\":\"{HOST}\",\"user\":\"ann\"}}"), "--host food.example"),
+        (format!("{{\"key\":\"{A}\",\"host\":\"{HOST}\",\"user\":\"ann\"}}"), AT_HOST),
+        (format!("\"\"\"{A}\"\"\"\n"), AT_HOST),
+        (format!("key,note\n{A},attempt\n\"key\",\"note\"\n"), AT_HOST),
     ] {
         let desk = Desk::with_doubts(&[]).await;
         import(&desk, &content, &format!("{flags} --dry-run")).await.unwrap();
         assert_eq!(desk.status(A).await, Status::Absent);
         assert_eq!(
             import(&desk, &content, flags).await.unwrap(),
-            format!("Keys that were imported: 1 (1 of {HOST}).\n")
+            format!("Keys that were imported: 1 (1 of {HOST}). The ledger held 0 of them already.\n")
         );
         assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Absent], "{content}");
     }
@@ -103,10 +110,81 @@ async fn a_file_with_a_bad_line_changes_nothing() {
         (format!("key\tuser\n{A}\t\"ann\"\n"), AT_HOST, "quotation mark"),
         (format!("key\thost\n{A}\tNULL\n"), "", "it has no `host`"),
         (format!("key\thost\tuser\n{A}\t{USERS_HOST}\t\\N\n"), "", "belong to users"),
+        (format!("key\tuser\n\"\"\"{A}\"\"\"\tann\n"), AT_HOST, "quotation mark"),
+        (format!("key,user\n{A},1.08437E+20\n"), AT_HOST, "its `user` 1.08437E+20 may be a rounded number"),
+        (format!("key,user\n{A},17.0\n"), AT_HOST, "rounded"),
+        (format!(r#"{{"key": "{A}", "user": 1.08e20}}"#), AT_HOST, "rounded"),
+        (format!("key,user\n{A},jos\u{fffd}\n"), AT_HOST, "U+FFFD"),
+        ("key\n\\x3062396636633165\n".into(), AT_HOST, "encoded bytes"),
+        (r#"{"key": "\\x3062396636633165"}"#.into(), AT_HOST, "encoded bytes"),
+        (format!("key,user\n{A},ann\nuser,key\nbob,{B}\n"), AT_HOST, "line 3: it looks like a heading"),
+        (format!("key\n{A}\nidempotency_key;amount\n{B};7\n"), AT_HOST, "line 3: it looks like a heading"),
+        (format!("key,host\n{A},api.internal\n"), AT_HOST, "its `host` is api.internal, and --host is"),
+        (format!("key,host\n{A},api.internal\n"), "", "has had no key of api.internal"),
         (String::new(), AT_HOST, "holds no paid key"),
     ] {
         let said = import(&desk, &content, flags).await.unwrap_err();
         assert!(said.contains(cause), "{content}: {said}");
     }
+    desk.write("paid", [b"key,user\n", A.as_bytes(), b",jos\xe9\n"].concat());
+    assert!(desk.run(&format!("import paid {AT_HOST}")).await.unwrap_err().contains("not UTF-8"));
     assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_uuid_stays_used_in_both_letter_cases() {
+    let desk = Desk::with_doubts(&[]).await;
+    import(&desk, &format!("{A}\n{}\n", B.to_uppercase()), AT_HOST).await.unwrap();
+    assert_eq!(desk.statuses([&A.to_uppercase(), B]).await, [Status::Forgotten, Status::Forgotten]);
+}
+
+#[tokio::test]
+async fn after_a_loss_a_file_must_overlap_with_the_ledger() {
+    let desk = Desk::with_doubts(&[]).await;
+    desk.run("identity --change").await.unwrap();
+    assert!(import(&desk, A, AT_HOST).await.unwrap_err().contains("holds none of these keys"));
+    assert!(
+        import(&desk, C, "--host ride.example").await.unwrap_err().contains("has had no key of ride.example")
+    );
+    assert_eq!(desk.status(A).await, Status::MayBeLost);
+    assert!(import(&desk, &format!("{A}\n{C}\n"), AT_HOST).await.unwrap().contains("held 1 of them"));
+    import(&desk, B, &format!("{AT_HOST} --no-overlap")).await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Forgotten]);
+}
+
+#[tokio::test]
+async fn a_loss_is_accepted_only_once_each_host_is_imported_or_waived() {
+    let desk = Desk::with_doubts(&[]).await;
+    let accept = async |flags: &str| desk.run(&format!("identity --accept-loss {flags}")).await;
+    // Each loss needs an import of its own.
+    for _ in 0..2 {
+        desk.run("identity --change").await.unwrap();
+        let said = accept("").await.unwrap_err();
+        assert!(said.contains(USERS_HOST) && said.contains("1 of the hosts with shared keys"), "{said}");
+        import(&desk, C, AT_HOST).await.unwrap();
+        assert!(!accept("").await.unwrap_err().contains("shared keys"));
+        assert_eq!(desk.status(A).await, Status::MayBeLost);
+    }
+    accept(&format!("--no-import {USERS_HOST}")).await.unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+    desk.run("identity --change").await.unwrap();
+    accept("--no-import *").await.unwrap();
+    accept("").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restored_claim_gets_a_response_only_from_its_own_attempt() {
+    let desk = Desk::with_doubts(&[A, B]).await;
+    desk.run("identity --change").await.unwrap();
+    for export in [format!("key,ran,status,body\n{A},t,201,ann\n"), format!("key,ran,user\n{A},t,ann\n")] {
+        desk.refuses(&export, AT_HOST, "come back with a backup").await;
+    }
+    desk.write("body", "ann");
+    let resolve = format!("resolve {B} --ran --status 201 --body body");
+    assert!(desk.run(&resolve).await.unwrap_err().contains("--attempt"));
+
+    desk.run(&format!("{resolve} --attempt {}", desk.shown(B, "attempt").await)).await.unwrap();
+    let attempt = desk.shown(A, "attempt").await;
+    desk.reconcile(&format!("attempt,ran,status,body\n{attempt},t,201,ann\n"), "").await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [receipt("ann", false), receipt("ann", false)]);
 }

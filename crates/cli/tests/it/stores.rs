@@ -139,7 +139,8 @@ async fn two_lost_shards_are_replaced_together() {
     assert!(said.split_once("--accept-loss").unwrap().0.contains("ledger import"), "{said}");
     assert!(run("identity --json").await.unwrap().contains(r#""lost_shards":[1,2]"#));
     assert!(run("identity --old-stores-stopped").await.unwrap_err().contains("no timer"));
-    assert!(!run("identity --accept-loss").await.unwrap().contains("--accept-loss"));
+    assert!(run("identity --accept-loss").await.unwrap_err().contains("any host"));
+    assert!(!run("identity --accept-loss --no-import *").await.unwrap().contains("--accept-loss"));
     assert!(operate(&stage, &[a, d, c], "shards").await.unwrap_err().contains("replaced"));
 }
 

@@ -1,6 +1,7 @@
 //! The steps of one attempt: its handle is pinned, and its address is read or claimed. This only fetches and writes.
 //! What it finds goes to [`Ask::judge`].
 
+mod losses;
 mod old_rows;
 mod pins;
 
@@ -73,7 +74,9 @@ impl<'a> Lookup<'a> {
         };
         match look {
             Look::Empty(status) => Ok(status),
-            Look::Row { shard, view, row } => Ok(ask.judge(self.found(shard, &view, row))?.into_status()),
+            Look::Row { shard, view, row } => {
+                Ok(ask.judge(self.found(shard, &view, row).await?)?.into_status())
+            }
         }
     }
 
@@ -98,6 +101,9 @@ impl<'a> Lookup<'a> {
         }
         assert!(ask.pin.allows_a_claim(), "a claim needs its handle's pin");
         driver.check()?;
+        if self.may_have_lost_its_scope(shard, &known) {
+            Box::pin(self.check_was_shared(shard, &known)).await?;
+        }
         let note = async {
             match self.scope {
                 Scope::Shared => Ok(self.shards.note_host(shard, known.identity, self.key.host()).await?),
@@ -129,7 +135,7 @@ impl<'a> Lookup<'a> {
     async fn answer(&self, ask: &Ask<'_>, bid: &Bid<'_>, look: Look) -> Result<Decision, Halt> {
         let status = match look {
             Look::Empty(status) => status,
-            Look::Row { shard, view, row } => match ask.judge(self.found(shard, &view, row))? {
+            Look::Row { shard, view, row } => match ask.judge(self.found(shard, &view, row).await?)? {
                 Finding::Status(status) => status,
                 Finding::TakeOver(doubt) => return self.take_over(shard, bid, *doubt).await,
             },
@@ -214,8 +220,9 @@ impl<'a> Lookup<'a> {
         Ok(Look::Empty(status))
     }
 
-    fn found<'b>(&self, shard: usize, view: &'b View, row: Row) -> Found<'b> {
-        Found::Row(view, row, self.past.memory(self.layout, shard, view))
+    async fn found<'b>(&self, shard: usize, view: &'b View, row: Row) -> Result<Found<'b>, Halt> {
+        let row = Box::pin(self.unless_imported(row)).await?;
+        Ok(Found::Row(view, row, self.past.memory(self.layout, shard, view)))
     }
 
     fn judge_absence(&self, ask: &Ask<'_>, shard: usize, view: &View) -> Result<Status, Error> {

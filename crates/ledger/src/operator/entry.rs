@@ -2,8 +2,9 @@
 
 use std::time::{Duration, SystemTime};
 
+use crate::charter::Charter;
 use crate::claimant::Claimant;
-use crate::clock::View;
+use crate::clock::{MAX_LEAD, View};
 use crate::format1::{OldClaim, OldLock, OldResult};
 use crate::key::KeyId;
 use crate::letter::Recipient;
@@ -50,6 +51,10 @@ pub struct Unsettled {
     pub reclaimed: bool,
     /// Whether it is from before the migration, so that no retry takes it over.
     pub is_old: bool,
+    /// Whether it may have come back with a backup. It may have ended since, and its key may have run for another caller.
+    pub may_be_restored: bool,
+    /// Whether the ledger's format can hold an operator's response.
+    takes_a_response: bool,
     pub(super) shard: usize,
     pub(super) address: KeyId,
     pub(super) token: Token,
@@ -110,6 +115,12 @@ pub enum ResolveError {
          then, and once you have seen them all end, say so with `resolve --dead-edge {0:016x}`"
     )]
     Reclaimed(u64),
+    /// The ledger is in format 2.
+    #[error(
+        "until `larkwire ledger migrate`, an edge of 0.5.0 must be able to read every result, and it cannot read an \
+         encrypted response from an operator; settle it after the migration, or now without a body"
+    )]
+    NeedsMigration,
     /// The key's slot is on two shards.
     #[error("its slot is moving; settle what is in doubt, and run `larkwire ledger spread` to its end first")]
     Moving,
@@ -121,6 +132,7 @@ pub enum ResolveError {
 impl Entry {
     /// Gives nothing for a result that only repeats another.
     pub(super) fn new(
+        charter: &Charter,
         shard: usize,
         view: &View,
         era: u64,
@@ -129,7 +141,9 @@ impl Entry {
     ) -> Result<Option<Self>, Error> {
         let row = match row {
             Row::Claim(row) => {
-                return Ok(Some(Self::Unsettled(Box::new(Unsettled::new(shard, view, era, id, &row)?))));
+                return Ok(Some(Self::Unsettled(Box::new(Unsettled::new(
+                    charter, shard, view, era, id, &row,
+                )?))));
             }
             Row::Kept(_) => return Ok(Some(Self::Forgotten)),
             Row::Settled(_) if is_copy(&row)? => return Ok(None),
@@ -172,7 +186,14 @@ pub(super) fn is_copy(row: &Row) -> Result<bool, Error> {
 }
 
 impl Unsettled {
-    fn new(shard: usize, view: &View, era: u64, address: KeyId, row: &ClaimRow) -> Result<Self, Error> {
+    fn new(
+        charter: &Charter,
+        shard: usize,
+        view: &View,
+        era: u64,
+        address: KeyId,
+        row: &ClaimRow,
+    ) -> Result<Self, Error> {
         let is_old = record::is_old(&row.record);
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
         let mut recipient = None;
@@ -191,7 +212,15 @@ impl Unsettled {
             (false, true) => State::EdgeSilent,
             (false, false) => State::Running,
         };
+        // Its date may be from another shard's clock, which can be ahead.
+        let earliest = match &heritage {
+            Heritage::Terms(terms) => terms.not_before - MAX_LEAD,
+            Heritage::Old(_) => 0,
+        };
+        let may_be_restored = earliest < charter.recovery.lost_at || !charter.seats(shard, view.identity);
         Ok(Self {
+            may_be_restored,
+            takes_a_response: charter.format_3.is_some(),
             key: key.bare(),
             request,
             claimed_at: SystemTime::UNIX_EPOCH + claimed_at,
@@ -228,6 +257,7 @@ impl Unsettled {
     pub fn allows(&self, resolution: &Resolution) -> Result<(), ResolveError> {
         match (self.state, resolution) {
             (State::Running, _) => Err(ResolveError::Running),
+            (_, Resolution::Ran(_)) if !self.takes_a_response => Err(ResolveError::NeedsMigration),
             (_, Resolution::Ran(_) | Resolution::RanUnstored(_)) => Ok(()),
             (_, Resolution::DidNotRun { dead_edge })
                 if self.reclaimed && *dead_edge != Some(self.claimant.id()) =>

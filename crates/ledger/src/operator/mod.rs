@@ -8,9 +8,10 @@ mod voids;
 use std::time::{Duration, SystemTime};
 
 pub use self::entry::{Entry, Resolution, ResolveError, State, Unsettled};
-pub use self::import::{NoUser, PaidKeys};
+pub use self::import::{NoUser, Overlap, PaidKeys};
 pub use crate::claimant::Claimant;
 use crate::key::KeyId;
+pub use crate::recovery::Waiver;
 use crate::shards::Stores;
 use crate::store::{self, Day, IfMissing, KeyOp, Op, Outcome};
 use crate::{Error, Options, Stamp, clock};
@@ -128,6 +129,13 @@ impl Operator {
         self.drop_left_claims().await
     }
 
+    /// How many slots still need the shard that they are leaving. A restore can bring that about.
+    pub fn moving_slots(&self) -> usize {
+        self.stores
+            .charter()
+            .map_or(0, |charter| charter.slots.iter().filter(|slot| slot.from.is_some()).count())
+    }
+
     /// The shards that refuse undated keys, since they have lost commits.
     pub async fn lost_shards(&mut self) -> Result<Vec<usize>, Error> {
         self.stores.on_all(&[]).await?;
@@ -137,7 +145,13 @@ impl Operator {
     /// Lets undated keys run again after commits were lost. It is the operator's word that no lost payment will be retried,
     /// and that no edge can pay at a store whose place another has taken.
     pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {
-        self.stores.accept_loss().await?;
+        self.accept_imported_loss(&Waiver::All).await
+    }
+
+    /// The same, but after a restore or a replacement it fails for a host that has had no [import](Self::import) since,
+    /// unless `waiver` names that.
+    pub async fn accept_imported_loss(&mut self, waiver: &Waiver) -> Result<Stamp, Error> {
+        self.stores.accept_loss(waiver).await?;
         self.stamp().await
     }
 

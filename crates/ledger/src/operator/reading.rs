@@ -143,8 +143,10 @@ impl Operator {
         let mut entries = Vec::new();
         let mut known = BTreeSet::new();
         let era = self.stores.era()?;
+        let layout = self.stores.layout()?;
         for Held { shard, id, row } in rows {
-            if let Some(entry) = Entry::new(shard, &self.stores.view(shard).caught_up(), era, id, row)?
+            if let Some(entry) =
+                Entry::new(layout.charter(), shard, &self.stores.view(shard).caught_up(), era, id, row)?
                 && known.insert(id)
             {
                 entries.push(entry);

@@ -227,12 +227,17 @@ impl Shards {
         !slow.is_empty()
     }
 
+    /// Whether this process has had that store [note](Self::note_host) the host.
+    pub(crate) fn has_noted(&self, identity: i64, host: &str) -> bool {
+        self.noted_hosts.contains(&(identity, KeyId::of_host(host)))
+    }
+
     /// Has the store with that `identity` note that a shared host has had a key. Work that is submitted later is applied later.
     pub(crate) async fn note_host(&self, shard: usize, identity: i64, host: &str) -> Result<(), Error> {
-        let id = KeyId::of_host(host);
-        if self.noted_hosts.contains(&(identity, id)) {
+        if self.has_noted(identity, host) {
             return Ok(());
         }
+        let id = KeyId::of_host(host);
         let (view, _) =
             self.drivers[shard].submit(Op::Key(id, KeyOp::Keep(Day::FOR_GOOD)), IfLate::Drop).await?;
         self.noted_hosts.insert((view.identity, id));

@@ -1,5 +1,6 @@
 //! An operator's lines to every shard, and the changes of the charter. Calls on SQLite block the thread.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use futures_util::future::join_all;
@@ -8,9 +9,12 @@ use super::layout::Layout;
 use crate::charter::{Charter, Membership, PerUser, SLOTS, Seat, Slot, host_name};
 use crate::clock::{Clock, MAX_LEAD, View};
 use crate::key::KeyId;
+use crate::recovery::{Recovery, Waiver};
 use crate::safeguard::Safeguard;
 use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
 use crate::{Error, record, signs};
+
+const NOTES_IN_A_BATCH: usize = 512;
 
 pub(crate) struct Stores {
     sessions: Vec<Session>,
@@ -195,10 +199,13 @@ impl Stores {
 
     async fn change_to(&mut self, version: i64, mut charter: Charter) -> Result<(), Error> {
         charter.check_all_listed(self.sessions.len())?;
-        self.note_lost_slots(&mut charter);
-        for (seat, shard) in charter.shards.iter_mut().zip(self.shards()) {
-            seat.identity = self.view(shard).identity;
+        for (slot, former) in self.forgotten_arrivals() {
+            let slot = &mut charter.slots[slot];
+            if slot.from.is_none() {
+                slot.from = Some(former);
+            }
         }
+        self.take_in_losses(&mut charter)?;
         let mut open_losses = Vec::new();
         for shard in self.shards() {
             let view = self.view(shard);
@@ -209,36 +216,67 @@ impl Stores {
         charter.open_losses = Some(open_losses);
         charter.version = version;
         self.charter = Some(charter);
-        self.publish().await
+        self.write_charter().await
     }
 
-    /// If a store has changed its identity since `charter`, that notes the slots which its loss may concern.
-    fn note_lost_slots(&self, charter: &mut Charter) {
+    /// The slots whose moves have ended, although their homes have not heard so, each with its former shard. Such a home
+    /// may be a backup that lacks the copied rows, so the slot has to move again.
+    fn forgotten_arrivals(&self) -> Vec<(usize, usize)> {
+        let Some(newest) = &self.charter else { return Vec::new() };
+        let owns = self.shards().filter_map(|shard| Some((shard, &self.membership(shard)?.charter)));
+        let behind = owns.filter(|(_, own)| own.version < newest.version);
+        behind.flat_map(|(shard, own)| newest.arrivals_since(own, shard)).collect()
+    }
+
+    /// Seats each store under its present identity. If one has changed that, `charter` notes what its loss may concern.
+    fn take_in_losses(&self, charter: &mut Charter) -> Result<(), Error> {
         let changed =
             Vec::from_iter(self.shards().filter(|&shard| !charter.seats(shard, self.view(shard).identity)));
         if changed.is_empty() {
-            return;
+            return Ok(());
         }
-        // A store that was rolled back may have been spread before anyone knew. Slots move only to later shards.
-        let retention = self.shards().map(|shard| self.view(shard).retention).max().unwrap_or(0);
-        let moved_at = charter.history.moved_at.max(charter.horizon.saturating_add(retention));
-        let may_be_spread =
-            self.shards().any(|shard| self.view(shard).clock.horizon <= moved_at.saturating_add(MAX_LEAD));
-        let has_moved = charter.history.moved_at > 0 || charter.horizon > 0;
-        let is_lost = |slot: Slot, shard: usize| {
-            let was_rolled_back = self.is_member(shard) && !signs::is_of_a_copy(self.view(shard).identity);
-            let may_have_left = has_moved && may_be_spread && was_rolled_back && slot.home > shard;
-            may_have_left || slot.holders().any(|holder| holder == shard)
-        };
-        let lost =
-            (0..SLOTS).filter(|&slot| changed.iter().any(|&shard| is_lost(charter.slots[slot], shard)));
-        let lost = Vec::from_iter(lost);
+        let is_a_copy = |shard: usize| signs::is_of_a_copy(self.view(shard).identity);
+        let has_spread =
+            changed.iter().any(|&shard| !is_a_copy(shard) && self.may_have_spread_a_loss(charter, shard));
+        let is_lost = |slot: Slot| has_spread || slot.holders().any(|holder| changed.contains(&holder));
+        let lost = Vec::from_iter((0..SLOTS).filter(|&slot| is_lost(charter.slots[slot])));
         charter.history.note_loss(charter.declared_identity(), lost);
+
+        let Recovery { lost_at, imported } = &mut charter.recovery;
+        *lost_at = self.layout()?.now().max(*lost_at);
+        if changed.iter().any(|&shard| self.view(shard).is_lost && !is_a_copy(shard)) {
+            *imported = Some(BTreeSet::new());
+        }
+        for (seat, shard) in charter.shards.iter_mut().zip(self.shards()) {
+            seat.identity = self.view(shard).identity;
+        }
+        Ok(())
     }
 
-    /// Gives the newest charter to each shard that lacks it. The first shard has it first, so of two operators who
-    /// change it at once, one fails before any other shard has heard of it.
+    /// Whether a store that was rolled back may have given slots to others before anyone knew. The last shard never
+    /// has more than its share, and so gives none.
+    fn may_have_spread_a_loss(&self, charter: &Charter, shard: usize) -> bool {
+        let retention = self.shards().map(|shard| self.view(shard).retention).max().unwrap_or(0);
+        let moved_at = charter.history.moved_at.max(charter.horizon.saturating_add(retention));
+        let is_recent =
+            self.shards().any(|shard| self.view(shard).clock.horizon <= moved_at.saturating_add(MAX_LEAD));
+        let has_moved = charter.history.moved_at > 0 || charter.horizon > 0;
+        let is_last = charter.shards.iter().skip(shard + 1).all(|seat| !seat.has_slots);
+        has_moved && is_recent && self.is_member(shard) && !is_last
+    }
+
+    /// Gives the newest charter to each shard that lacks it.
     pub(crate) async fn publish(&mut self) -> Result<(), Error> {
+        // A change would seat a store that is not in its place.
+        if self.forgotten_arrivals().is_empty() || self.check_places_but(&[]).is_err() {
+            return self.write_charter().await;
+        }
+        self.change(self.charter()?.clone()).await
+    }
+
+    /// The first shard has it first, so of two operators who change it at once, one fails before any other shard has
+    /// heard of it.
+    async fn write_charter(&mut self) -> Result<(), Error> {
         self.check_all_in_reach()?;
         let charter = self.charter()?.clone();
         for (index, seat) in charter.shards.iter().enumerate().take(self.sessions.len()) {
@@ -271,7 +309,8 @@ impl Stores {
         charter.check_all_listed(self.sessions.len())?;
         let now = self.layout()?.now();
         // A loss that an edge has found counts on every shard, also once it has been announced.
-        if !shards.is_empty() && self.layout()?.noticed_losses().next().is_some() {
+        let was_noticed = !shards.is_empty() && self.layout()?.noticed_losses().next().is_some();
+        if was_noticed || shards.iter().any(|&shard| self.may_have_spread_a_loss(&charter, shard)) {
             for shard in self.shards() {
                 self.commit(shard, &[Op::DeclareLoss { identity: self.view(shard).identity }]).await?;
             }
@@ -287,6 +326,24 @@ impl Stores {
         self.change_to(version, charter).await
     }
 
+    /// The notes of the shared hosts that have had a key, on any shard.
+    pub(crate) async fn host_notes(&mut self) -> Result<BTreeSet<KeyId>, Error> {
+        let mut notes = BTreeSet::new();
+        for shard in self.shards() {
+            notes.extend(self.scan(shard, Table::Kept, KeyId::HOSTS).await?.into_iter().map(|(id, _)| id));
+        }
+        Ok(notes)
+    }
+
+    /// Has every shard keep these notes of hosts.
+    pub(crate) async fn note_hosts(&mut self, notes: impl IntoIterator<Item = KeyId>) -> Result<(), Error> {
+        let writes = Vec::from_iter(notes.into_iter().map(|id| Op::Key(id, KeyOp::Keep(Day::FOR_GOOD))));
+        for some in writes.chunks(NOTES_IN_A_BATCH) {
+            self.on_all(some).await?;
+        }
+        Ok(())
+    }
+
     /// Finds the copies that only their addresses show. It is for a command that must not take one for the original.
     pub(crate) async fn judge_addresses(&mut self) -> Result<(), Error> {
         self.sessions.iter_mut().for_each(Session::judge_address);
@@ -294,10 +351,15 @@ impl Stores {
     }
 
     /// Ends every shard's loss.
-    pub(crate) async fn accept_loss(&mut self) -> Result<(), Error> {
+    pub(crate) async fn accept_loss(&mut self, waiver: &Waiver) -> Result<(), Error> {
         self.judge_addresses().await?;
+        let noted = self.host_notes().await?;
+        let mut charter = self.charter()?.clone();
+        self.take_in_losses(&mut charter)?;
+        waiver.check(&charter, &noted)?;
+        charter.recovery.imported = None;
         // This fails any move that is under way, whose copies may be among the lost commits.
-        self.change(self.charter()?.clone()).await?;
+        self.change(charter).await?;
         for shard in self.shards() {
             let view = self.view(shard);
             if view.is_lost {

@@ -207,7 +207,8 @@ pub(crate) struct Settled {
     pub(crate) is_old: bool,
 }
 
-/// When a kept address lost its result: days since 2020 on the store's machine, negated for a result of format 1.
+/// When a kept address lost its result: days since 2020, by the later of the ledger's clock and its machine's. It is
+/// negated for a result of format 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Day(pub(crate) i16);
 

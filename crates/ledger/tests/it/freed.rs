@@ -125,3 +125,22 @@ async fn an_error_that_0_5_0_may_have_corrected_is_no_answer_after_a_loss() {
         assert_eq!(refusal(&edge, attempt).await, status);
     }
 }
+
+#[tokio::test]
+async fn an_import_outranks_an_error_that_0_5_0_may_have_corrected() {
+    let store = Store::sqlite();
+    let edge = open(&store.location()).await;
+    let [freed, declined] = ["freed", "declined"].map(attempt);
+    for attempt in [&freed, &declined] {
+        claim(&edge, attempt).await.complete_unstored(402).await.unwrap();
+    }
+    store.execute("UPDATE results SET record = substr(record, 1, length(record) - 3)").await.unwrap();
+    let mut operator = Operator::after_restore(&store.location(), &[]).await.unwrap();
+    let mut keys = operator.paid_keys().unwrap();
+    keys.add(&freed.key).unwrap();
+    operator.import(keys).await.unwrap();
+    operator.accept_loss().await.unwrap();
+    assert_eq!(refusal(&edge, &freed).await, Status::Forgotten);
+    assert_eq!(edge.status(&freed).await, Ok(Status::Forgotten));
+    assert_eq!(refusal(&edge, &declined).await, Status::Unstored { status: 402 });
+}

@@ -49,9 +49,11 @@ async fn an_undated_key_never_runs_again_until_an_operator_forgets_it(store: fn(
     assert!(matches!(operator.find(own.key.text()).await.unwrap()[..], [Entry::Forgotten]));
     let kept = operator.kept().await.unwrap();
     assert!(kept.addresses == 20_001 && kept.bytes > 16 * kept.addresses, "{kept:?}");
-    assert_eq!(operator.forget(SystemTime::now() - Duration::from_secs(86_400)).await, Ok(0));
+    // The machine's clock is ten years behind the ledger's, and dates no key.
+    let in_days = |days: u64| SystemTime::now() + Duration::from_secs(days * 86_400);
+    assert_eq!(operator.forget(in_days(3649)).await, Ok(0));
     assert_eq!(refusal(&ledger, &own).await, Status::Forgotten);
-    assert_eq!(operator.forget(SystemTime::now() + Duration::from_secs(86_400)).await, Ok(20_001));
+    assert_eq!(operator.forget(in_days(3652)).await, Ok(20_001));
     assert_eq!(operator.kept().await.unwrap().addresses, 0);
     pay_all(&ledger, &undated[..200]).await;
     outlast(&store, 2).await;

@@ -48,6 +48,31 @@ async fn a_sqlite_file_is_backed_up_and_restored() {
 }
 
 #[tokio::test]
+#[ignore = "needs sqlite3; run crates/ledger/cluster/test.sh"]
+async fn a_lost_or_damaged_file_replaces_no_backup_and_is_restored() {
+    let [back_up, restore] = commands("SQLite");
+    for length in [None, Some(0), Some(50), Some(20_000)] {
+        let (folder, path) = sqlite_file();
+        let run =
+            |script: &str| Command::new("sh").args(["-c", script]).current_dir(&folder).status().unwrap();
+        let edge = open(&path).await;
+        pay(&edge, &attempt("kept")).await;
+        edge.close().await.unwrap();
+        assert!(run(&back_up).success());
+        match length {
+            None => std::fs::remove_file(&path).unwrap(),
+            Some(length) => {
+                std::fs::File::options().write(true).open(&path).unwrap().set_len(length).unwrap()
+            }
+        }
+        assert!(!run(&back_up).success(), "{length:?}");
+        assert!(run(&restore).success(), "{length:?}");
+        Operator::after_restore(&path, &[]).await.unwrap();
+        assert_eq!(refusal(&open(&path).await, &attempt("kept")).await, paid());
+    }
+}
+
+#[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_postgres_ledger_is_backed_up_and_restored() {
     for heading in ["A PostgreSQL server", "A PostgreSQL dump"] {

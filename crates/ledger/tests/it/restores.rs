@@ -5,12 +5,15 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
 use larkwire_ledger::simulation::Simulated;
-use larkwire_ledger::{Attempt, Decision, Error, Growth, Ledger, Options, Origin, Reclaim, Status};
+use larkwire_ledger::{Attempt, Decision, Error, Growth, Key, Ledger, Options, Origin, Reclaim, Status};
 use larkwire_runtime::payment::Slots;
 
 use crate::support::*;
 
 on_shards!(
+    a_backup_from_before_a_spread_loses_no_earlier_key,
+    a_loss_that_was_spread_before_anyone_knew_counts_on_every_shard,
+    a_host_whose_scope_may_be_lost_takes_no_key_until_it_is_declared_again,
     a_store_that_was_replaced_takes_no_payment,
     a_restored_shard_does_not_pass_for_an_empty_replacement,
     an_identity_changes_only_with_every_shard_listed,
@@ -28,6 +31,70 @@ async fn joined(stores: &[Store]) -> String {
     pay(&open(&stores[0].location()).await, &attempt("first")).await;
     join_shards(&listed(stores)).await;
     listed(stores)
+}
+
+async fn a_backup_from_before_a_spread_loses_no_earlier_key(store: fn() -> Store) {
+    for is_announced in [true, false] {
+        let (stores, earlier) = ([store(), store()], many("earlier"));
+        let location = joined(&stores).await;
+        let edge = open(&location).await;
+        pay_all(&edge, &earlier).await;
+        edge.close().await.unwrap();
+        stores[1].back_up();
+        spread_shards(&location).await;
+        stores[1].restore();
+        if is_announced {
+            Operator::after_restore(&location, &[1]).await.unwrap();
+        }
+        accept_loss(&location).await;
+        let edge = open(&location).await;
+        assert_eq!(replays(&edge, &earlier).await, earlier.len());
+        spread_shards(&location).await;
+        assert_eq!(Operator::open(&location).await.unwrap().moving_slots(), 0);
+        assert_eq!(replays(&edge, &earlier).await, earlier.len());
+    }
+}
+
+async fn a_loss_that_was_spread_before_anyone_knew_counts_on_every_shard(store: fn() -> Store) {
+    let (stores, lost) = ([store(), store()], many("lost"));
+    let location = joined(&stores).await;
+    stores[0].back_up();
+    let edge = open(&location).await;
+    pay_all(&edge, &lost).await;
+    edge.close().await.unwrap();
+    stores[0].roll_back();
+    spread_shards(&location).await;
+    Operator::after_restore(&location, &[0]).await.unwrap();
+    let edge = open(&location).await;
+    for attempt in &lost {
+        assert_eq!(refusal(&edge, attempt).await, Status::MayBeLost);
+    }
+}
+
+async fn a_host_whose_scope_may_be_lost_takes_no_key_until_it_is_declared_again(store: fn() -> Store) {
+    let store = store();
+    let location = store.location();
+    init(&location).await;
+    let at = |host, name: &str, edge: &Ledger| {
+        let key = Key::new(host, Some(b"ann"), key(name).text()).unwrap().named_by("sub");
+        Attempt { key, ..stamped(name, edge) }
+    };
+    let edge = open(&location).await;
+    pay(&edge, &at("shared.example", "first", &edge)).await;
+    edge.close().await.unwrap();
+    store.back_up();
+    Operator::open(&location).await.unwrap().make_per_user("users.example", "sub").await.unwrap();
+    store.restore();
+    let mut operator = Operator::after_restore(&location, &[]).await.unwrap();
+
+    let edge = open(&location).await;
+    pay(&edge, &at("shared.example", "second", &edge)).await;
+    let new = at("users.example", "third", &edge);
+    let error = edge.claim(&new, &payment(), Reclaim::Never).await.unwrap_err();
+    assert!(error.to_string().contains("ledger scope"), "{error}");
+    operator.make_per_user("users.example", "sub").await.unwrap();
+    edge.flush().await.unwrap();
+    pay(&edge, &at("users.example", "fourth", &edge)).await;
 }
 
 async fn a_store_that_was_replaced_takes_no_payment(store: fn() -> Store) {

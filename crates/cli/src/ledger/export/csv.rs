@@ -47,13 +47,16 @@ pub(super) fn read(
         let line = next_line + count_lines(blank);
         next_line = line + count_lines(raw);
 
-        // Exports that are joined repeat their heading.
-        let is_heading = form.heading.is_some() && raw.trim_ascii() == first.trim_ascii();
-        if !is_heading && !cells.iter().all(|cell| cell.trim_ascii().is_empty()) {
-            form.row(raw, &cells, last_line)
-                .and_then(|row| take(&row))
-                .with_context(|| format!("line {line}"))?;
+        if cells.iter().all(|cell| cell.trim_ascii().is_empty()) {
+            continue;
         }
+        let mut take_row = || {
+            if form.is_heading(&cells)? {
+                return Ok(());
+            }
+            take(&form.row(raw, &cells, last_line)?)
+        };
+        take_row().with_context(|| format!("line {line}"))?;
     }
     Ok(())
 }
@@ -65,7 +68,7 @@ impl Form {
         let headings =
             DELIMITERS.into_iter().map(split).filter(|(_, cells)| cells.iter().any(|it| names_a_row(it)));
         let Some((delimiter, _)) = headings.max_by_key(|(_, cells)| cells.len()) else {
-            return Self { delimiter: b',', quotes: false, heading: None };
+            return Self { delimiter: b',', quotes: true, heading: None };
         };
         let quotes = delimiter != b'\t' || first.starts_with(b"\"");
         let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).quoting(quotes).from_reader(first);
@@ -73,12 +76,36 @@ impl Form {
         Self { delimiter, quotes, heading: Some(cells.iter().map(column).collect()) }
     }
 
+    /// Exports that are joined have a heading each. Fails for one that differs from the first.
+    fn is_heading(&self, cells: &ByteRecord) -> Result<bool> {
+        let Some(names) = &self.heading else { return Ok(false) };
+        // Under another delimiter, a heading is one cell.
+        let words = match cells.len() {
+            1 => Vec::from_iter(cells[0].split(|byte| DELIMITERS.contains(byte)).map(column)),
+            _ => Vec::from_iter(cells.iter().map(column)),
+        };
+        if words == *names {
+            return Ok(true);
+        }
+        let names_a_key = words.iter().any(|word| KEY_COLUMNS.contains(&&**word));
+        let shared = words.iter().filter(|word| !word.is_empty() && names.contains(word)).count();
+        ensure!(
+            !names_a_key && shared < 2,
+            "it looks like a heading with other columns than the first; give each export in a file of its own"
+        );
+        Ok(false)
+    }
+
     fn row<'a>(&'a self, raw: &'a [u8], cells: &'a ByteRecord, last_line: LastLine) -> Result<Row<'a>> {
+        let quoted = if self.quotes { quoted_cells(raw, cells) } else { Some(vec![false; cells.len()]) };
+        let quoted =
+            quoted.context("a field's quotes do not close at its end, so the file is cut or is not CSV")?;
         let mut fields = match &self.heading {
             None => {
-                let key = raw.trim_ascii();
+                let key = cells[0].trim_ascii();
                 ensure!(
-                    !key.iter().any(|byte| DELIMITERS.contains(byte) || b" |".contains(byte))
+                    cells.len() == 1
+                        && !key.iter().any(|byte| DELIMITERS.contains(byte) || b" |".contains(byte))
                         && !names_a_row(key),
                     "it is not one key, and the first line names no column `key`, `idempotency_key` or `attempt`; export \
                      CSV that begins with its heading, as with `psql --csv` or `sqlite3 -csv -header`"
@@ -86,10 +113,6 @@ impl Form {
                 vec![("key", Field::Text(key))]
             }
             Some(names) => {
-                let quoted =
-                    if self.quotes { quoted_cells(raw, cells) } else { Some(vec![false; cells.len()]) };
-                let quoted = quoted
-                    .context("a field's quotes do not close at its end, so the file is cut or is not CSV")?;
                 ensure!(cells.len() == names.len(), "it has {} fields, and not {}", cells.len(), names.len());
                 let field = |(cell, is_quoted): (&'a [u8], bool)| match cell {
                     _ if cell.trim_ascii().is_empty() => Field::Blank,

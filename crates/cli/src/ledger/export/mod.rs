@@ -9,6 +9,7 @@ use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
+use larkwire_ledger::Key;
 
 /// The names of the column that holds the key. Beside the first, the second may be any key, such as the row's own.
 pub(super) const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
@@ -16,7 +17,7 @@ pub(super) const KEY_COLUMNS: [&str; 2] = ["idempotency_key", "key"];
 /// Why an unquoted `NULL` or the like is [inexact](Field::Inexact).
 const A_NULL: &str = "a null";
 /// What tools put round a text. Keys may come in double quotes, which an edge takes off too.
-const QUOTE_MARKS: [char; 8] = ['\'', '`', '‘', '’', '“', '”', '«', '»'];
+const QUOTE_MARKS: [char; 9] = ['"', '\'', '`', '‘', '’', '“', '”', '«', '»'];
 
 pub(super) struct Row<'a> {
     fields: Vec<(&'a str, Field<'a>)>,
@@ -101,23 +102,26 @@ impl<'a> Row<'a> {
             return Ok(None);
         }
         let Some(word) = self.word(name)? else { return Ok(None) };
+        let text = utf8(name, word)?;
+        let is_text = self.is_exact && !matches!(self.field(name)?, Some(Field::Json(_)));
+        ensure!(
+            is_text || !is_rounded(text, self.is_exact),
+            "its `{name}` {text} may be a rounded number; export it as text, or as a JSON string if it really is that"
+        );
+        ensure!(
+            !is_bytea(text),
+            "its `{name}` looks like encoded bytes; export it as text, as with convert_from({name}, 'UTF8')"
+        );
         if self.is_exact {
             return Ok(Some(word));
         }
-        // Spreadsheets write Latin-1 too.
-        let text: String = match str::from_utf8(word) {
-            Ok(text) => text.into(),
-            Err(_) => word.iter().map(|&byte| char::from(byte)).collect(),
-        };
         let remedy = "export it as plain text, or as JSON if it really has that";
         if let Some(unseen) = text.chars().find(|&it| is_unseen(it)) {
             bail!("its `{name}` has the invisible character U+{:04X}; {remedy}", u32::from(unseen));
         }
-        let is_quoted_key = KEY_COLUMNS.contains(&name) && text.starts_with('"');
-        if text.starts_with(QUOTE_MARKS)
-            || text.ends_with(QUOTE_MARKS)
-            || text.ends_with('"') && !is_quoted_key
-        {
+        let bare = if KEY_COLUMNS.contains(&name) { Key::bare_text(word) } else { word.into() };
+        let bare = String::from_utf8_lossy(&bare);
+        if bare.starts_with(QUOTE_MARKS) || bare.ends_with(QUOTE_MARKS) {
             bail!("its `{name}` {text:?} has a quotation mark at one end; {remedy}");
         }
         Ok(Some(word))
@@ -143,7 +147,29 @@ impl<'a> Row<'a> {
     }
 }
 
-/// A space or a control character beyond ASCII, a soft hyphen, a mark of width or direction, or a byte order mark.
+/// Whether it is a number that has been through a float, such as `1.08437E+20` or `17.0`. In text, `12e34` may be an ID
+/// in hexadecimal, `1.2` a dotted one, and `+4930123` a phone's number.
+fn is_rounded(text: &str, is_json_number: bool) -> bool {
+    let text = text.replace(',', ".");
+    if text.starts_with('+') || text.parse::<f64>().is_err() {
+        return false;
+    }
+    let has_fraction = text.contains('.');
+    let has_exponent = text.contains(['e', 'E']);
+    if is_json_number {
+        return has_fraction || has_exponent;
+    }
+    text.contains('+') || text.ends_with(".0") || has_fraction && has_exponent
+}
+
+/// As PostgreSQL writes one, perhaps with the backslash escaped.
+fn is_bytea(text: &str) -> bool {
+    let digits = text.strip_prefix(r"\\x").or(text.strip_prefix(r"\x"));
+    digits.is_some_and(|digits| digits.len() > 2 && digits.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// A space or a control character beyond ASCII, a soft hyphen, a mark of width or direction, a byte order mark, or what
+/// stands for a character that was lost.
 fn is_unseen(character: char) -> bool {
     match character {
         '\0'..='\x7f' => false,
@@ -151,7 +177,8 @@ fn is_unseen(character: char) -> bool {
         | '\u{200b}'..='\u{200f}'
         | '\u{202a}'..='\u{202e}'
         | '\u{2060}'..='\u{206f}'
-        | '\u{feff}' => true,
+        | '\u{feff}'
+        | '\u{fffd}' => true,
         _ => character.is_whitespace() || character.is_control(),
     }
 }

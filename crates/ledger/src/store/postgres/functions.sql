@@ -40,7 +40,7 @@ $keep$;
 CREATE OR REPLACE FUNCTION larkwire.expire(most bigint, run_life bigint) RETURNS boolean LANGUAGE plpgsql AS $expire$
 DECLARE
     state larkwire.ledger := (SELECT ledger FROM larkwire.ledger);
-    today smallint := least(greatest(larkwire.wall() / 86400000 - 18262, 1), 32766);
+    today smallint := least(greatest(greatest(larkwire.wall(), state.now) / 86400000 - 18262, 1), 32766);
     expired bigint;
     latest bigint;
     addresses uuid[];

@@ -103,7 +103,8 @@ impl Postgres {
         })
     }
 
-    /// One try at [`Session::upgrade`](super::Session::upgrade). It holds up batches for as long as one commit takes.
+    /// One try at [`Session::upgrade`](super::Session::upgrade), which also installs this release's functions. It holds up
+    /// batches for as long as one commit takes.
     pub(super) async fn upgrade(&mut self) -> Result<Upgrade, Error> {
         let connection = self.servers.connect_to_primary().await?;
         let pace_vacuums = format!(
@@ -114,21 +115,17 @@ impl Postgres {
             format!("SELECT format, ({}) FROM larkwire.ledger", super::last_unnoted("larkwire.runs"));
         let row = connection.query(&survey).await?.pop().ok_or(Error::Damaged)?;
         let was_needed = row.get::<_, i32>(0) == FORMER_FORMAT;
-        if was_needed {
-            // Batches lock `runs` first too.
-            let sql = format!(
-                "DO $upgrade$ BEGIN
-                    {LOCK_SCHEMA};
-                    {AS_THE_OWNER};
-                    LOCK TABLE larkwire.runs IN SHARE ROW EXCLUSIVE MODE;
-                    UPDATE larkwire.ledger SET format = {FORMAT} WHERE format = {FORMER_FORMAT};
-                    IF FOUND THEN
-                        {FUNCTIONS}
-                    END IF;
-                END $upgrade$"
-            );
-            connection.query(&sql).await?;
-        }
+        // Batches lock `runs` first too.
+        let sql = format!(
+            "DO $upgrade$ BEGIN
+                {LOCK_SCHEMA};
+                {AS_THE_OWNER};
+                LOCK TABLE larkwire.runs IN SHARE ROW EXCLUSIVE MODE;
+                UPDATE larkwire.ledger SET format = {FORMAT} WHERE format = {FORMER_FORMAT};
+                {FUNCTIONS}
+            END $upgrade$"
+        );
+        connection.query(&sql).await?;
         Ok(Upgrade { was_needed, last_unnoted: row.get(1) })
     }
 

@@ -67,7 +67,7 @@ fn apply(db: &Connection, run: i64, op: &Op, wall: i64) -> Result<Outcome> {
                        WHERE ticked_at = ? AND (now <= ?1 OR (SELECT version FROM charter) = 0)";
             changes(db, sql, [next.now, next.ticked_at, next.horizon, *previous])? > 0
         }
-        Op::Expire => expire(db, Day::at(wall))?,
+        Op::Expire => expire(db, Day::at(wall.max(view(db, wall)?.clock.now)))?,
         Op::CountInDoubt => {
             let sql = "SELECT count(*) FROM unsettled WHERE abandoned OR run NOT IN
                        (SELECT id FROM runs WHERE heard >= (SELECT now FROM ledger) - ?)";
