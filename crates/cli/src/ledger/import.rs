@@ -106,6 +106,11 @@ impl Args {
 /// token's, and so may its escapes. A column of UUIDs keeps no letter case. Keeping each is safe.
 fn keys_of(row: &Row<'_>, host: &str) -> Result<Vec<Key>> {
     let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
+    ensure!(
+        str::from_utf8(&text).is_ok(),
+        "its key is not UTF-8; save the file as UTF-8, or if the key really has those bytes, write it as {}",
+        escaped(&text)
+    );
     let meanings = row.spellings("user")?.into_iter().flat_map(records::meanings_of_user).collect();
     let mut users = Vec::from_iter(with_both_cases(meanings).into_iter().map(Some));
     if users.is_empty() {

@@ -71,6 +71,25 @@ fn the_witnesses_of_0_6_0_are_found_and_read() {
     }
 }
 
+#[tokio::test]
+async fn format_2_takes_no_response_from_an_operator() {
+    let (_folder, stage) = stage();
+    fs::copy(Release("0.5.0").file("sqlite.db"), stage.file("ledger.db")).unwrap();
+    fs::write(stage.file("receipt"), "paid").unwrap();
+    let run = async |words: &[&str]| {
+        let mut command = stage.command(["ledger", "--ledger=ledger.db"]);
+        command.args(words).current_dir(stage.file("")).output().await.unwrap()
+    };
+    let doubts = run(&["list", "--json"]).await;
+    let doubt: Value = text(&doubts.stdout).lines().next().unwrap().parse().unwrap();
+    let [key, attempt] = ["key", "attempt"].map(|field| doubt[field].as_str().unwrap());
+    let resolve = ["resolve", key, "--attempt", attempt, "--ran", "--body=receipt"];
+    let refusal = run(&resolve).await;
+    assert!(text(&refusal.stderr).contains("ledger migrate"), "{refusal:?}");
+    assert!(run(&["migrate"]).await.status.success());
+    assert!(run(&resolve).await.status.success());
+}
+
 #[derive(Clone, Copy)]
 struct Release(&'static str);
 

@@ -100,6 +100,32 @@ async fn an_operator_can_do_without_the_only_full_copy_and_edges_notice_what_is_
 
 #[tokio::test]
 #[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
+async fn a_forced_election_declares_its_loss_before_any_edge_can_pay() {
+    let run = Run::start(&[]).await;
+    let [left, lost @ ..] = run.roles().await;
+    // No edge is left that could miss a commit.
+    run.stop_paying().await;
+    for edge in &run.load.edges {
+        edge.close().await.unwrap();
+    }
+    run.lose(&[&left, &lost[0], &lost[1]]).await;
+    let is_held_back = run.first_to_log("no proof yet");
+    run.cluster(&["start", &left]).await;
+    is_held_back.await;
+    let leads = run.first_to_log("leading without proof");
+    std::fs::write(run.file(&left, "disk/data/larkwire.force"), "").unwrap();
+    leads.await;
+    run.cluster(&["wipe", &lost[0]]).await;
+    run.cluster(&["start", &lost[0]]).await;
+    let edge = open(&run.url).await;
+    assert_eq!(
+        refusal(&edge, &attempt("from a third-party client")).await,
+        larkwire_ledger::Status::MayBeLost
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs Patroni; run crates/ledger/cluster/test.sh"]
 async fn standbys_that_return_with_an_old_or_an_empty_disk_catch_up_and_can_take_over() {
     let run = Run::start(&[]).await;
     for fault in ["restore", "wipe"] {

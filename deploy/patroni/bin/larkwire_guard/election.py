@@ -162,7 +162,8 @@ class Election:
             loaded = run("SELECT pg_conf_load_time(), pg_reload_conf()")[0]
             while run("SELECT pg_conf_load_time()")[0] == loaded:
                 time.sleep(0.01)
-        if not node.register.write(view, record):
+        write = node.register.write if tally.proves(node.name) else node.register.write_with_loss
+        if not write(view, record):
             return 0
         Trust(node).await_promotion()
         end_stream(node, view.member(node.name))

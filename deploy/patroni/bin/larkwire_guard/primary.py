@@ -1,6 +1,7 @@
 """Looks after a primary for as long as it runs."""
 
 import os
+import secrets
 import signal
 import time
 from typing import Any
@@ -23,6 +24,10 @@ STATE = f"""
     WHERE NOT pg_is_in_recovery()
 """
 VOTES_AND_HAS_ROOM = f"SELECT pg_is_in_recovery() AND {IS_TRUSTED}, NOT {IS_FULL}"
+DATABASES = "SELECT array_agg(datname::text) FROM pg_database WHERE datallowconn"
+HAS_A_LEDGER = "SELECT to_regclass('larkwire.charter') IS NOT NULL"
+# As an edge does when it misses a commit of its own.
+DECLARE_LOSS = "UPDATE larkwire.ledger SET identity = {identity}, is_lost = true, has_gaps = true"
 
 
 class Primary:
@@ -34,6 +39,8 @@ class Primary:
         self.lets_others_rewind = False
         # A position past the WAL file in which this timeline began.
         self.clear_of_fork: int | None = None
+        # The end of the WAL in which it has declared a loss.
+        self.loss_declared_at: int | None = None
 
     def step(self) -> float:
         node, view = self.node, self.node.register.read()
@@ -53,6 +60,8 @@ class Primary:
                 if node.register.write(view, view.record.establish(timeline)):
                     log.warning("established timeline %d, which %s follow", timeline, sorted(followers))
                 return 0
+            case Duty.SERVE if view.owes_a_loss:
+                return self.declare_loss(view, replayed or {})
             case Duty.SERVE:
                 self.serve(view)
                 self.raise_watermark(view, timeline, replayed or {})
@@ -80,6 +89,20 @@ class Primary:
             node.ask(me, f"{self.alter_rewinder()} SET {READ_ONLY} = off")
             self.lets_others_rewind = True
         return 0.3
+
+    def declare_loss(self, view: View, replayed: dict[str, int]) -> float:
+        """It stays read-only until that is on two disks, so no edge pays before it hears of the loss."""
+        node, me = self.node, view.member(self.node.name)
+        if self.loss_declared_at is None:
+            for database in node.ask(me, DATABASES)[0]:
+                with node.session(me, dbname=database) as run:
+                    if run(HAS_A_LEDGER)[0]:
+                        run(DECLARE_LOSS.format(identity=secrets.randbits(62) | 1 << 61))
+                        log.warning("told the ledger in %s that it may have lost commits", database)
+            self.loss_declared_at = node.ask(me, f"SELECT {WRITE_WAL}")[0]
+        elif max(replayed.get(name, 0) for name in view.members) >= self.loss_declared_at:
+            node.register.end_loss(view)
+        return 0.1
 
     def serve(self, view: View) -> None:
         node = self.node

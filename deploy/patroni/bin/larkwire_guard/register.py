@@ -24,6 +24,8 @@ class View(Standing):
     cluster: Any
     # It is 0 until the shard's first primary has written the record.
     record_revision: int
+    # An election was forced, and no primary has told the ledger so yet.
+    owes_a_loss: bool
 
     def member(self, name: str | None) -> Any:
         return self.cluster.get_member(name, False)
@@ -55,16 +57,18 @@ class Register:
         self.record_key: str = dcs.client_path("larkwire")
         # It is no part of the record, which the guard of 0.4.0 has to read while a shard changes over.
         self.watermark_key: str = dcs.client_path("larkwire-watermark")
+        self.loss_key: str = dcs.client_path("larkwire-loss")
         self.leader_key: str = dcs.leader_path
 
     def read(self) -> View:
         cluster = self.dcs.get_cluster()
-        stored, leader, noted = self.get(self.record_key, self.leader_key, self.watermark_key)
+        stored, leader, noted, loss = self.get(self.record_key, self.leader_key, self.watermark_key, self.loss_key)
         record = Record(self.members) if stored.value is None else decode(stored.value)
         if not record:
             raise EarlierRelease
         watermark = Position(**json.loads(noted.value)) if noted.value else Position(0, 0)
-        self.last_view = view = View(record, leader.value, leader.revision, watermark, cluster, stored.revision)
+        view = View(record, leader.value, leader.revision, watermark, cluster, stored.revision, loss.value is not None)
+        self.last_view = view
         return view
 
     @property
@@ -77,6 +81,12 @@ class Register:
 
     def write(self, view: View, record: Record) -> bool:
         return self.change(self.revisions(view), [put(self.record_key, encode(record))])
+
+    def write_with_loss(self, view: View, record: Record) -> bool:
+        return self.change(self.revisions(view), [put(self.record_key, encode(record)), put(self.loss_key, "forced")])
+
+    def end_loss(self, view: View) -> bool:
+        return self.change(self.revisions(view), [{"request_delete_range": {"key": to_base64(self.loss_key)}}])
 
     def note(self, view: View, watermark: Position) -> bool:
         return self.change(self.revisions(view), [put(self.watermark_key, json.dumps(asdict(watermark)))])

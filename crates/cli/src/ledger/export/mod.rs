@@ -102,7 +102,12 @@ impl<'a> Row<'a> {
             return Ok(None);
         }
         let Some(word) = self.word(name)? else { return Ok(None) };
-        let text = utf8(name, word)?;
+        // A header's key can have any bytes. A host or a token's user is always UTF-8.
+        let text: String = match utf8(name, word) {
+            Err(_) if KEY_COLUMNS.contains(&name) => word.iter().map(|&byte| char::from(byte)).collect(),
+            text => text?.into(),
+        };
+        let text = &*text;
         let is_text = self.is_exact && !matches!(self.field(name)?, Some(Field::Json(_)));
         ensure!(
             is_text || !is_rounded(text, self.is_exact),
