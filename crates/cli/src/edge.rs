@@ -115,6 +115,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.check {
         Edge::check(&config)?;
         process::print("the configuration is valid\n")?;
+        process::print(config.lost_settings())?;
         for url in &args.route {
             process::print(&config.explain(url)?)?;
         }

@@ -34,12 +34,13 @@ pub(crate) fn other_readings(path: &[u8]) -> Option<Vec<Vec<u8>>> {
 }
 
 /// What each habit of one server makes of the path, if it changes it.
-fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 5] {
+fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 8] {
     let decoded = match percent_encoding::percent_decode(path).into() {
         Cow::Owned(decoded) => Some(decoded),
         Cow::Borrowed(_) => None,
     };
     let with_slashes = || path.iter().map(|&byte| if byte == b'\\' { b'/' } else { byte }).collect();
+    let ending_at = |end: Option<usize>| end.map(|end| path[..end].into());
     [
         decoded,
         // Servlet containers drop parameters before they decode, and so with any escaped slash in them.
@@ -47,7 +48,11 @@ fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 5] {
         path.contains(&b'\\').then(with_slashes),
         after_authority(path).map(Vec::from),
         // A server that passes on what it has decoded lets these end the path at the next one.
-        memchr::memchr3(b'?', b'#', 0, path).map(|end| path[..end].into()),
+        ending_at(memchr::memchr3(b'?', b'#', 0, path)),
+        // So can these, in a request line. A server that passes over one may trim it, and stop at another.
+        ending_at(memchr::memchr(b' ', path)),
+        ending_at(memchr::memchr(b'\r', path)),
+        ending_at(memchr::memchr(b'\n', path)),
     ]
 }
 

@@ -61,6 +61,11 @@ impl Pool {
         }
     }
 
+    /// For a route that asks no backend.
+    pub(crate) fn empty() -> Self {
+        Self::new("", Closing::default())
+    }
+
     /// A route keeps its own across reloads.
     pub(crate) fn usage(&self, route: String) -> Arc<Usage> {
         let mut usages = self.usages.lock();

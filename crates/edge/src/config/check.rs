@@ -69,8 +69,9 @@ impl Source<'_> {
             .collect::<Result<_, _>>()?;
         let routes = self.routes(&file)?;
         for (name, pool) in &mut pools {
-            pool.is_essential =
-                routes.iter().any(|route| route.pool == *name && !route.settings.steps.answers());
+            pool.is_essential = routes
+                .iter()
+                .any(|route| route.pool.as_ref() == Some(name) && !route.settings.steps.answers());
         }
         self.check_memory(&file)?;
         if let Some(otlp) = &file.otlp {
@@ -201,12 +202,17 @@ impl Source<'_> {
         Ok(PoolConfig { settings, tls, roots, identity, file, is_essential: false, network: None })
     }
 
-    fn check_canaries(&self, route: &RouteSettings, own_pool: &str, file: &File) -> Result<(), ConfigError> {
+    fn check_canaries(
+        &self,
+        route: &RouteSettings,
+        own_pool: Option<&str>,
+        file: &File,
+    ) -> Result<(), ConfigError> {
         let mut taken = 0.0;
         for canary in &route.canary {
             let place = Some(canary.pool.span());
             let others: Vec<_> =
-                file.pool.keys().map(String::as_str).filter(|name| *name != own_pool).collect();
+                file.pool.keys().map(String::as_str).filter(|name| Some(*name) != own_pool).collect();
             if !others.contains(&canary.pool.as_ref().as_str()) {
                 return Err(self.error(
                     place,
@@ -260,23 +266,22 @@ impl Source<'_> {
                 settings.steps.files.as_ref().map(|dir| self.read(dir, |it| Folder::load(it).map(Arc::new)));
             let secrets = self.secrets(&settings)?;
             let pool = self.pool_of(route, file)?;
-            self.check_canaries(&settings, &pool, file)?;
+            self.check_canaries(&settings, pool.as_deref(), file)?;
             let line = (!self.name.is_empty()).then(|| self.line(route.span().start));
             Ok(RouteConfig { pool, settings, jwks, secrets, files: files.transpose()?, line })
         };
         file.route.iter().map(check).collect()
     }
 
-    fn pool_of(&self, route: &Spanned<RouteSettings>, file: &File) -> Result<String, ConfigError> {
+    fn pool_of(&self, route: &Spanned<RouteSettings>, file: &File) -> Result<Option<String>, ConfigError> {
         let names: Vec<&str> = file.pool.keys().map(String::as_str).collect();
         match (&route.as_ref().pool, &names[..]) {
-            (_, []) => Err(self.missing("[pool.NAME]")),
-            (None, [only]) => Ok((*only).to_owned()),
-            (Some(name), _) if file.pool.contains_key(name.as_ref()) => Ok(name.as_ref().clone()),
-            (None, [first, ..]) if route.as_ref().steps.answers() => {
-                let outer = enclosing(route.as_ref(), file);
-                outer.map_or_else(|| Ok((*first).to_owned()), |outer| self.pool_of(outer, file))
+            (None, _) if route.as_ref().steps.answers() => {
+                enclosing(route.as_ref(), file).map_or(Ok(None), |outer| self.pool_of(outer, file))
             }
+            (_, []) => Err(self.missing("[pool.NAME]")),
+            (None, [only]) => Ok(Some((*only).to_owned())),
+            (Some(name), _) if file.pool.contains_key(name.as_ref()) => Ok(Some(name.as_ref().clone())),
             (name, _) => {
                 let span = name.as_ref().map_or(route.span(), Spanned::span);
                 Err(self.error(Some(span), format!("name one of the pools: {}", names.join(", "))))

@@ -38,14 +38,14 @@ pub(crate) use self::front::{CountedBy, Networks, RateSettings};
 pub(crate) use self::otlp::OtlpSettings;
 pub(crate) use self::pools::{CanarySettings, PoolSettings, ResolverAddress};
 pub(crate) use self::route::{
-    CacheSettings, CorsSettings, Editable, HeaderEdits, Methods, Origin, RespondSettings, RouteSettings,
-    Shared, Template, UserSettings, Values,
+    CacheSettings, Changed, CorsSettings, Editable, HeaderEdits, Methods, Origin, RespondSettings,
+    RouteSettings, Shared, Template, UserSettings, Values,
 };
 pub(crate) use self::template::{Piece, Variable};
 pub(crate) use self::tls::Fingerprint;
 use self::tls::FleetSecrets;
 use self::values::{CacheBudget, Prefix, RefusedStatus, SettlePath};
-pub(crate) use self::values::{Header, Hosts, host_name};
+pub(crate) use self::values::{Header, Hosts, host_name, is_host_name};
 use crate::folder::Folder;
 use crate::key_set::KeySet;
 use crate::purgers::Purgers;
@@ -157,7 +157,8 @@ pub(crate) struct RouteConfig {
     pub(crate) settings: RouteSettings,
     /// Where its file has it.
     pub(crate) line: Option<usize>,
-    pub(crate) pool: String,
+    /// `None` if it asks no backend, names no pool and lies in no other route. What it closes is closed in every pool.
+    pub(crate) pool: Option<String>,
     pub(crate) jwks: Option<Jwks>,
     pub(crate) secrets: Secrets,
     pub(crate) files: Option<Arc<Folder>>,

@@ -1,5 +1,6 @@
 //! Settings that check themselves while the file is read, so that an error keeps its line.
 
+use std::net::Ipv6Addr;
 use std::ops::Deref;
 use std::time::Duration;
 
@@ -85,7 +86,7 @@ checked! {
     /// A host name in the form that requests are compared in.
     Host(String) from "String", |text: String| {
         match text.parse::<Authority>() {
-            Ok(authority) if authority.host() == text && !text.contains('*') => {
+            Ok(authority) if authority.host() == text && is_host_name(&text) => {
                 Ok(host_name(&authority).to_ascii_lowercase())
             }
             _ => Err(format!("`{text}` is not a host name with no scheme, port or wildcard")),
@@ -128,6 +129,18 @@ impl Hosts {
     pub(crate) fn rank(&self) -> usize {
         if self.starts_with('*') { self.len() } else { usize::MAX }
     }
+}
+
+/// Whether it is a name of the DNS or an IP address. A URI's host may also have a comma, an escape, or any text in
+/// brackets (RFC 3986 section 3.2.2), which a backend may read as another host than the edge does.
+pub(crate) fn is_host_name(text: &str) -> bool {
+    if let Some(address) = text.strip_prefix('[').and_then(|rest| rest.strip_suffix(']')) {
+        return address.parse::<Ipv6Addr>().is_ok();
+    }
+    let is_label = |label: &str| {
+        !label.is_empty() && label.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte))
+    };
+    text.trim_end_matches('.').split('.').all(is_label)
 }
 
 /// The host without its port or the dot of a fully qualified name.

@@ -15,7 +15,7 @@ use larkwire_server::Peer;
 use super::{body, clients, forwarded};
 use crate::admission::{self, Gate, Kind};
 use crate::cache;
-use crate::config::Networks;
+use crate::config::{Networks, is_host_name};
 use crate::credentials;
 use crate::fields::Fields;
 use crate::head::{Flow, Head};
@@ -29,6 +29,8 @@ use crate::routes::{Route, Routes};
 use crate::steps::is_among;
 
 const FORWARDED_FOR: &str = "x-forwarded-for";
+/// The fields that the edge adds to every request, after the client's.
+const ADDED: [&str; 4] = [FORWARDED_FOR, "x-forwarded-proto", "x-forwarded-host", "via"];
 /// Where a `URLRequest` keeps its payment, until Larkwire's client makes a key of it.
 const HANDLE: HeaderName = HeaderName::from_static("larkwire-handle");
 
@@ -169,20 +171,31 @@ pub(super) fn job(
         }
     }
     // A payment is known by what its client sent, so that a retry matches whatever has become of the route's steps.
-    let keyed = proof.map(|proof| proof.into_keyed(&head, &route, peer.addr)).transpose()?;
+    let keyed = proof.map(|proof| proof.into_keyed(&head, route.for_payments(), peer.addr)).transpose()?;
     if let [_, guards @ ..] = &route.gates[..]
         && !guards.is_empty()
     {
-        head.remove(|name| is_among(name, admission::barred_headers(guards)));
+        remove_barred(&mut head, guards);
     }
     if let Some(steps) = steps {
         steps.forward(&mut head, claims)?;
     }
     Ok(match keyed {
         Some(keyed) if is_query => Job::Status(keyed),
-        Some(keyed) => Job::Pay(keyed, head, route),
+        Some(keyed) => Job::Pay(keyed, head, route.for_payments().clone()),
         None => Job::Forward(head, route),
     })
+}
+
+/// Removes what the client has sent under the names that the routes of `guards` set or remove. Those routes set nothing
+/// in its place, so the fields that the edge itself has added stay.
+fn remove_barred(head: &mut Head, guards: &[Gate]) {
+    let is_barred = |name: &[u8]| is_among(name, admission::barred_headers(guards));
+    let barred = ADDED.into_iter().filter(|name| is_barred(name.as_bytes()));
+    let added = barred.filter_map(|name| head.as_fields().iter().rfind(|field| field.name == name).cloned());
+    let added = Vec::from_iter(added);
+    head.remove(is_barred);
+    added.into_iter().for_each(|field| head.push(field));
 }
 
 /// How a request with no key crosses the edge.
@@ -215,11 +228,11 @@ fn make_absolute(request: &mut Inbound) -> Result<(), Refusal> {
     Ok(())
 }
 
-/// RFC 9110 section 7.2. `http` also takes a user, no name, and any text as a port, which the route would
+/// RFC 9110 section 7.2. `http` also takes a user, and any text as a port, which the route would
 /// ignore and a backend might not.
 fn is_host_and_port(authority: &Authority) -> bool {
     let name = authority.host();
-    !name.is_empty()
+    is_host_name(name)
         && match authority.as_str().strip_prefix(name).map(str::as_bytes) {
             Some([]) => true,
             Some([b':', port @ ..]) => port.iter().all(u8::is_ascii_digit),

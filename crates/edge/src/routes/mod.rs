@@ -4,6 +4,8 @@ mod explain;
 #[cfg(test)]
 mod properties;
 mod table;
+#[cfg(test)]
+mod weakest_way;
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -12,15 +14,15 @@ use std::sync::Arc;
 use futures_util::TryFutureExt;
 use http::uri::Authority;
 use http::{HeaderName, Method};
-use larkwire_runtime::safeguard::Safeguard;
 use larkwire_server::Allowance;
 use parking_lot::Mutex;
 
+pub(crate) use self::table::Say;
 use self::table::{Action, Entry, Fault, Table};
 use crate::admission::{self, Gate};
 use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};
 use crate::canary::{Choice, Split};
-use crate::config::{Config, Editable, RouteSettings, host_name};
+use crate::config::{Changed, Config, Editable, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
 use crate::rate_limit::RateLimits;
@@ -62,6 +64,8 @@ pub(crate) struct Route {
     pub(crate) users: Option<Arc<Users>>,
     /// Absent if it changes nothing, as most routes do.
     pub(crate) steps: Option<Arc<Steps>>,
+    /// Present if its payments are settled through another route: see [`Self::for_payments`].
+    settled_by: Option<Arc<Route>>,
     pub(crate) meter: Arc<RouteMeter>,
     spool: Arc<Spool>,
 }
@@ -76,6 +80,7 @@ impl Routes {
         metrics: &Metrics,
     ) -> Self {
         let claim_headers = config.claim_headers();
+        let no_pool = Arc::new(Pool::empty());
         let routes = config.routes.iter().zip(users).map(|(route, users)| {
             let rules = &route.settings;
             let meter = Arc::new(metrics.route(&rules.name(), config.settings.metrics_header.as_deref()));
@@ -90,23 +95,27 @@ impl Routes {
                 methods: rules.steps.methods.clone(),
             };
             let steps = Steps::new(route, &claim_headers).map(Arc::new);
-            let with_pool = |name: &str, canaries| {
+            let with_pool = |pool: &Arc<Pool>, canaries| {
                 Arc::new(Route {
                     rules: rules.clone(),
-                    pool: pools[name].clone(),
-                    origin: format!("{}{}", pools[name].name, rules.steps.digest()).into(),
-                    usage: pools[name].usage(rules.name()),
+                    pool: pool.clone(),
+                    origin: format!("{}{}", pool.name, rules.steps.digest()).into(),
+                    usage: pool.usage(rules.name()),
                     canaries,
                     split: Split::default(),
                     gates: vec![gate.clone()],
                     users: users.clone(),
                     steps: steps.clone(),
+                    settled_by: None,
                     meter: meter.clone(),
                     spool: spool.clone(),
                 })
             };
-            let canaries = rules.canary.iter().map(|canary| with_pool(canary.pool.as_ref(), Vec::new()));
-            with_pool(&route.pool, canaries.collect())
+            let canaries = rules
+                .canary
+                .iter()
+                .map(|canary| with_pool(&pools[canary.pool.as_ref().as_str()], Vec::new()));
+            with_pool(route.pool.as_deref().map_or(&no_pool, |name| &pools[name]), canaries.collect())
         });
         let routes: Vec<_> = routes.collect();
         let settling =
@@ -124,8 +133,10 @@ impl Routes {
     ) -> Result<Arc<Route>, Refusal> {
         let choice = self.table.choose(host_name(authority), path, !method.is_safe())?;
         let chosen = self.all[choice.route].or_canary(field);
-        let mut guards = choice.guards.iter().chain(&choice.owners);
-        if choice.lookalikes.is_empty() && guards.all(|&id| self.all[id].gates.iter().all(Gate::is_open)) {
+        let adds_nothing = |&(id, say): &(usize, Say)| {
+            matches!(say, Say::Guard | Say::Twin) && self.all[id].gates.iter().all(Gate::is_open)
+        };
+        if choice.others.iter().all(adds_nothing) {
             return Ok(chosen.clone());
         }
         let mut combined = self.combined.lock();
@@ -138,21 +149,24 @@ impl Routes {
 
     /// `chosen`, under the rules of the other routes that have a say.
     fn combine(&self, chosen: &Route, choice: &table::Choice) -> Route {
-        let owners = choice.owners.iter().filter(|_| Safeguard::OwnersGuards.holds());
-        let guards = choice.lookalikes.iter().chain(&choice.guards).chain(owners);
-        let mut route = chosen.guarded_by(guards.map(|&id| &*self.all[id]));
-        for &id in &choice.lookalikes {
-            route.rules.restrict(&self.all[id].rules);
+        let mut route = chosen.alone();
+        for &(id, say) in &choice.others {
+            let other = &self.all[id];
+            route.rules.meet(&other.rules, say, &mut Changed::default());
+            route.gates.extend_from_slice(&other.gates);
+            if route.users.is_none() {
+                route.users.clone_from(&other.users);
+            }
         }
-        for keys in choice.owners.iter().filter_map(|&id| self.all[id].rules.steps.api_keys.as_ref()) {
-            route.rules.payments.credential_headers.get_or_insert_default().push(keys.header());
-        }
-        let mut others = choice.lookalikes.iter().chain(&choice.owners).map(|&id| &self.all[id]);
-        if route.users.is_none()
-            && let Some(other) = others.find(|other| other.users.is_some())
+        if let Some(&(id, Say::Owner)) = choice.others.first()
+            && route.rules.payments.settle_path.is_some()
         {
-            route.users.clone_from(&other.users);
-            route.rules.user.clone_from(&other.rules.user);
+            let owner = &self.all[id];
+            let mut settling = route.alone();
+            settling.rules.host.clone_from(&owner.rules.host);
+            settling.rules.path.clone_from(&owner.rules.path);
+            settling.steps.clone_from(&owner.steps);
+            route.settled_by = Some(Arc::new(settling));
         }
         route
     }
@@ -175,27 +189,34 @@ impl Routes {
 fn table_of(config: &Config) -> Table {
     let number = |pool: &String| config.pools.keys().position(|name| name == pool).expect("it was checked");
     Table::new(config.routes.iter().enumerate().map(|(id, route)| {
-        let rules = &route.settings;
-        let action = match (&rules.steps.respond, &rules.steps.rewrite_prefix) {
-            (Some(answer), _) if answer.is_error() => Action::Close,
-            (Some(_), _) => Action::Answer,
-            _ if rules.steps.files.is_some() => Action::Files,
-            (_, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
-            (_, None) => Action::Forward,
+        let canaries = route.settings.canary.iter().map(|canary| canary.pool.as_ref());
+        let pools = match &route.pool {
+            Some(own) => canaries.chain([own]).map(number).collect(),
+            None => (0..config.pools.len()).collect(),
         };
-        let canaries = rules.canary.iter().map(|canary| canary.pool.as_ref());
-        Entry {
-            id,
-            host: rules.host.clone(),
-            path: rules.exact_path.as_deref().unwrap_or(&rules.path).clone(),
-            is_exact: rules.exact_path.is_some(),
-            action,
-            pools: canaries.chain([&route.pool]).map(number).collect(),
-            settle_prefix: rules.payments.settle_path.as_ref().map(|path| path.prefix().into()),
-            requires_key: rules.payments.require_key,
-            has_users: rules.user.is_some(),
-        }
+        entry(id, &route.settings, pools)
     }))
+}
+
+fn entry(id: usize, rules: &RouteSettings, pools: Vec<usize>) -> Entry {
+    let action = match (&rules.steps.respond, &rules.steps.rewrite_prefix) {
+        (Some(answer), _) if answer.is_error() => Action::Close,
+        (Some(_), _) => Action::Answer,
+        _ if rules.steps.files.is_some() => Action::Files,
+        (_, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
+        (_, None) => Action::Forward,
+    };
+    Entry {
+        id,
+        host: rules.host.clone(),
+        path: rules.exact_path.as_deref().unwrap_or(&rules.path).clone(),
+        is_exact: rules.exact_path.is_some(),
+        action,
+        pools,
+        settle_prefix: rules.payments.settle_path.as_ref().map(|path| path.prefix().into()),
+        requires_key: rules.payments.require_key,
+        has_users: rules.user.is_some(),
+    }
 }
 
 impl From<Fault> for Refusal {
@@ -248,6 +269,12 @@ impl Route {
         self.exchange(head, upload, delivery).map_ok(Relayed::from)
     }
 
+    /// The route of a payment whose head is ready for its backend. Claims are swept and voids are believed by a route's
+    /// name. So if it has another route's `settle_path`, it has that route's name, and asks with that route's headers.
+    pub(crate) fn for_payments(self: &Arc<Self>) -> &Arc<Self> {
+        self.settled_by.as_ref().unwrap_or(self)
+    }
+
     /// The names that a client may not put in its trailers, which some backends read as headers.
     pub(crate) fn barred_trailers(&self) -> Vec<Editable> {
         let claims = self.steps.iter().flat_map(|steps| steps.claim_headers());
@@ -279,8 +306,8 @@ impl Route {
         }
     }
 
-    /// The same route, for a request that `others` must admit too.
-    fn guarded_by<'a>(&'a self, others: impl Iterator<Item = &'a Self>) -> Self {
+    /// A copy with no canaries.
+    fn alone(&self) -> Self {
         Self {
             rules: self.rules.clone(),
             pool: self.pool.clone(),
@@ -288,9 +315,10 @@ impl Route {
             usage: self.usage.clone(),
             canaries: Vec::new(),
             split: Split::default(),
-            gates: [self].into_iter().chain(others).flat_map(|route| &route.gates).cloned().collect(),
+            gates: self.gates.clone(),
             users: self.users.clone(),
             steps: self.steps.clone(),
+            settled_by: None,
             meter: self.meter.clone(),
             spool: self.spool.clone(),
         }

@@ -7,13 +7,13 @@ use crate::config::Hosts;
 use crate::paths::rewrite;
 
 const PREFIXES: [&str; 8] = ["", "/a", "/b", "/a/b", "/b/a", "/a/b/c", "/c", "/b/c"];
-const HOSTS: [Option<&str>; 4] = [None, None, Some("one.test"), Some("*.test")];
+const HOSTS: [Option<&str>; 6] = [None, None, Some("one.test"), Some("*.test"), None, Some("test")];
 const SETTLE_PATH: &str = "/b/settle";
 /// What the highest bytes of a path stand for.
-const WORDS: [&str; 31] = [
+const WORDS: [&str; 33] = [
     "/a", "/b", "/c", "/a", "/b", "/c", "/", "/settle", "/..", "..", ".", "%2e", "%2E%2e", "%2f", "%252f",
     "%252e", "\\", "%5c", ";x", "%3b", ";", "/%61", "/B", "%20", "%00", ".json", "/i.php", "%253b",
-    "%25252f", "/%252561", "%3f",
+    "%25252f", "/%252561", "%3f", "%0a", "%20x",
 ];
 
 /// One way in which a chain of servers reads a path. Each bit turns a habit on.
@@ -38,9 +38,8 @@ impl Backend {
             if has(2) && decoded == drops_parameters_after {
                 path = without_parameters(&path);
             }
-            if has(8) {
-                path.truncate(path.iter().position(|&byte| byte == b'?').unwrap_or(path.len()));
-            }
+            let ends = |byte: &u8| has(8) && *byte == b'?' || has(9) && b" \r\n".contains(byte);
+            path.truncate(path.iter().position(ends).unwrap_or(path.len()));
         }
         if has(3) {
             path.make_ascii_lowercase();
@@ -61,12 +60,18 @@ fn is_under(segments: &[Vec<u8>], prefix: &str) -> bool {
     segments.starts_with(&Backend(0).read(prefix.as_bytes()))
 }
 
+/// Whether no other route of its host takes that path from it.
+fn is_first_of_its_host(route: &Entry, meant: &[Vec<u8>], routes: &[Entry]) -> bool {
+    let mut rivals = routes.iter().filter(|other| other.host == route.host && is_under(meant, &other.path));
+    rivals.all(|rival| rival.path.len() <= route.path.len())
+}
+
 fn entries(plan: &[[u8; 3]]) -> Vec<Entry> {
     let mut entries: Vec<Entry> = Vec::new();
     for &[place, action, pool] in plan.iter().take(8) {
         let entry = Entry {
             id: entries.len(),
-            host: HOSTS[usize::from(place / 8 % 4)].map(|name| Hosts(name.into())),
+            host: HOSTS[usize::from(place / 8) % HOSTS.len()].map(|name| Hosts(name.into())),
             path: PREFIXES[usize::from(place % 8)].into(),
             is_exact: false,
             action: match action / 8 % 8 {
@@ -97,7 +102,7 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
     let host = "one.test";
     let routes = entries(plan);
     let Ok(choice) = Table::new(entries(plan)).choose(host, &path, false) else { return false };
-    let mut asked = [&[choice.route][..], &choice.lookalikes, &choice.guards, &choice.owners].concat();
+    let mut asked = Vec::from_iter(choice.others.iter().map(|(id, _)| *id).chain([choice.route]));
     asked.sort_unstable();
     assert!(asked.is_sorted_by(|a, b| a < b), "a rate limit would count twice: {choice:?}");
     let route = &routes[choice.route];
@@ -117,13 +122,23 @@ pub(crate) fn check(plan: &[[u8; 3]], path: &[u8]) -> bool {
     let in_pool = || routes.iter().filter(|other| other.pools == route.pools);
     let on_host = || in_pool().filter(|other| other.host.as_ref().is_none_or(|hosts| hosts.matches(host)));
     let rank = |other: &&Entry| (other.host.as_ref().map_or(0, Hosts::rank), other.path.len());
-    for meant in BTreeSet::from_iter((0..512).map(|habits| Backend(habits).read(&sent))) {
+    for meant in BTreeSet::from_iter((0..1024).map(|habits| Backend(habits).read(&sent))) {
         assert!(is_under(&meant, prefix), "it left its prefix: {}", story());
         let settles = in_pool().any(|other| other.settle_prefix.is_some());
         assert!(!(settles && is_under(&meant, SETTLE_PATH)), "it can settle: {}", story());
         let covering = || on_host().filter(|other| is_under(&meant, &other.path));
         let owner = covering().filter(|other| other.action == Action::Forward).max_by_key(rank);
         assert!(owner.is_none_or(|owner| asked.contains(&owner.id)), "it passed its owner by: {}", story());
+        if route.host.as_ref().is_none_or(|hosts| hosts.starts_with('*')) {
+            let apex = routes.iter().filter(|other| other.host.as_ref().is_some_and(|it| **it == "test"));
+            let owner = apex.filter(|it| it.action == Action::Forward && is_under(&meant, &it.path));
+            let owner = owner.max_by_key(rank).filter(|owner| owner.pools == route.pools);
+            assert!(
+                owner.is_none_or(|it| asked.contains(&it.id) || !is_first_of_its_host(it, &meant, &routes)),
+                "it passed another host by: {}",
+                story()
+            );
+        }
         let mut aliases = on_host().filter(|other| {
             matches!(&other.action, Action::Rewrite(part) if part.len() > prefix.len() && is_under(&meant, part))
         });

@@ -8,14 +8,15 @@
 //! Frameworks also drop a format from the end of a path, as in `/pay.json`, or a script from within it, as in
 //! `/index.php/pay`. Such paths are common in their own right, so those readings only ever add restrictions.
 //!
-//! And many backends ignore the host. So a request on a route for many hosts must also be admitted by the routes
-//! that it would have had in the same pool under any of them.
+//! And many backends ignore the host. So in a request on a route for many hosts, the routes that it would have had in the
+//! same pool under any other host have a say too.
 //!
 //! A route that rewrites its prefix is a second way to a path. So the path that a backend gets must also be admitted by
 //! the routes that own it in the same pool: the one that would forward it unchanged, and those that rewrite to a part of it.
 //!
 //! A route that answers with an error closes its path, and the path that the route around it would have rewritten that to.
 
+use std::borrow::Cow;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -76,12 +77,21 @@ pub(crate) enum Action {
 #[derive(Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Choice {
     pub(crate) route: usize,
-    /// Those whose handlers it may reach. All of their rules restrict it.
-    pub(crate) lookalikes: Vec<usize>,
-    /// Those that must admit it too.
-    pub(crate) guards: Vec<usize>,
-    /// The same for the path that its backend gets. They also name its user.
-    pub(crate) owners: Vec<usize>,
+    /// The request must pass the guards of each. If one is its owner, that is the first.
+    pub(crate) others: Vec<(usize, Say)>,
+}
+
+/// What another route decides about a request, besides its guards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Say {
+    /// The request is sure to reach one of its handlers. It gets that route's terms for payments, and otherwise the safer ones.
+    Owner,
+    /// The request may reach a handler of either route. It gets the safer of their terms.
+    Lookalike,
+    /// Both routes take all of a backend's paths. If this one checks callers, a response may be one caller's own.
+    Twin,
+    /// It takes more paths than the request's route, whose terms are thus the more exact ones.
+    Guard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -135,78 +145,104 @@ impl Table {
         if let Some(exact) = self.exact.iter().find(|it| it.path.as_bytes() == path && it.takes_host(host))
             && !matches!(found, Ok(Some(route)) if route.host_rank() > exact.host_rank())
         {
-            return Ok(Choice { route: exact.id, ..Choice::default() });
+            return Ok(Choice::only(exact));
         }
         let route = found?.ok_or(Fault::NoRoute)?;
-        let mut choice = Choice { route: route.id, ..Choice::default() };
         if route.action == Action::Files && Safeguard::ClosedFile.holds() {
             self.check_file_is_open(route, host, path)?;
         }
         if !route.forwards() {
-            return Ok(choice);
+            return Ok(Choice::only(route));
         }
 
         let mut lookalikes = Vec::new();
-        let mut guards = Vec::new();
-        let mut owners = Vec::new();
+        let mut reached = Vec::new();
         for_each_meaning(readings.iter().map(|it| &**it).chain([path]), |meant| {
             self.check_exact_spelling(route, host, meant)?;
             if route.action == Action::Forward {
                 self.check_settling(route, meant)?;
                 self.check_open_at_backend(route, &route.path, host, meant)?;
-                add_others(&mut owners, route, self.rewriting_to_parts(route, &route.path, host, meant));
+                add_others(&mut reached, route, self.rewriting_to_parts(route, &route.path, host, meant));
             }
             for ends in ENDS {
-                self.check_open(route, &route.path, host, meant, ends)?;
+                self.check_open(route, &route.path, host, path, meant, ends)?;
                 let lookalike = self.longest(host, meant, ends, Entry::forwards);
                 add_others(&mut lookalikes, route, lookalike);
-                add_others(&mut guards, route, self.of_narrower_hosts(route, meant, ends, Entry::forwards));
+                add_others(
+                    &mut reached,
+                    route,
+                    self.of_other_hosts(route, path, meant, ends, Entry::forwards),
+                );
+                // Another host may rewrite this path, and so hide the route that owns it at the backend.
+                if route.action == Action::Forward && !self.rewriting.is_empty() {
+                    add_others(
+                        &mut reached,
+                        route,
+                        self.of_other_hosts(route, path, meant, ends, Entry::is_direct),
+                    );
+                }
             }
             Ok(())
         })?;
+        let mut others = Vec::new();
         for other in lookalikes {
             // Whatever follows a script fits a route that this one was carved from.
             let is_carved_out = has_prefix(route.path.as_bytes(), &other.path, b"/", <[u8]>::eq);
             match (other.shares_pool_with(route), is_carved_out, other.protects_more_than(route)) {
                 (false, true, _) => {}
                 (false, false, true) if is_write => return Err(Fault::BadPath),
-                (true, true, false) => add_others(&mut guards, route, [other]),
-                _ => choice.lookalikes.push(other.id),
+                (true, true, false) => others.push((other.id, Say::Guard)),
+                _ => others.push((other.id, Say::Lookalike)),
             }
         }
+        let mut sent = Cow::Borrowed(path);
         if let Action::Rewrite(prefix) = &route.action {
-            owners = self.owners(route, prefix, host, path)?;
+            sent = rewrite(path, route.path.len(), prefix).into();
+            add_others(&mut reached, route, self.reached_by_rewrite(route, prefix, host, &sent)?);
         }
-        choice.owners =
-            owners.iter().map(|owner| owner.id).filter(|id| !choice.lookalikes.contains(id)).collect();
-        let is_new = |id: &usize| !choice.lookalikes.contains(id) && !choice.owners.contains(id);
-        choice.guards = guards.iter().map(|guard| guard.id).filter(is_new).collect();
-        Ok(choice)
+        if Safeguard::OwnersGuards.holds() {
+            others.extend(says(route, &reached, host, &sent));
+        }
+        if others.len() > 1 {
+            // A route that has two says keeps the greater.
+            others.sort_unstable();
+            others.dedup_by_key(|(id, _)| *id);
+            others.sort_by_key(|(_, say)| *say);
+        }
+        Ok(Choice { route: route.id, others })
     }
 
-    /// The routes that own `path` once `route` has given it `prefix`.
-    fn owners(&self, route: &Entry, prefix: &str, host: &str, path: &[u8]) -> Result<Vec<&Entry>, Fault> {
-        let path = &rewrite(path, route.path.len(), prefix)[..];
+    /// The routes whose handlers may get `path`, to which `route` has given `prefix`.
+    fn reached_by_rewrite(
+        &self,
+        route: &Entry,
+        prefix: &str,
+        host: &str,
+        path: &[u8],
+    ) -> Result<Vec<&Entry>, Fault> {
         if after_authority(path).is_some() {
             return Err(Fault::BadPath);
         }
         let is_direct = |other: &Entry| other.action == Action::Forward && other.shares_pool_with(route);
         let readings = other_readings(path).ok_or(Fault::BadPath)?;
         self.only_route(host, path, &readings, is_direct)?;
-        let mut owners = Vec::new();
+        let mut reached = Vec::new();
         for_each_meaning(readings.iter().map(|it| &**it).chain([path]), |meant| {
             self.check_settling(route, meant)?;
             self.check_open_at_backend(route, prefix, host, meant)?;
             for ends in ENDS {
-                self.check_open(route, prefix, host, meant, ends)?;
-                add_others(&mut owners, route, self.longest(host, meant, ends, is_direct));
-                let is_unchanged = |other: &Entry| other.action == Action::Forward;
-                add_others(&mut owners, route, self.of_narrower_hosts(route, meant, ends, is_unchanged));
+                self.check_open(route, prefix, host, path, meant, ends)?;
+                add_others(&mut reached, route, self.longest(host, meant, ends, is_direct));
+                add_others(
+                    &mut reached,
+                    route,
+                    self.of_other_hosts(route, path, meant, ends, Entry::is_direct),
+                );
             }
-            add_others(&mut owners, route, self.rewriting_to_parts(route, prefix, host, meant));
+            add_others(&mut reached, route, self.rewriting_to_parts(route, prefix, host, meant));
             Ok(())
         })?;
-        Ok(owners)
+        Ok(reached)
     }
 
     /// The routes in the pool of `route` that rewrite to a part of its `prefix`, in which `path` lies.
@@ -222,7 +258,7 @@ impl Table {
             part.len() > prefix.len()
                 && has_prefix(path, part, ENDS[0], <[u8]>::eq_ignore_ascii_case)
                 && other.shares_pool_with(route)
-                && (other.takes_host(host) || other.is_for_some_hosts_of(route))
+                && (other.takes_host(host) || other.is_for_other_hosts_than(route))
         })
     }
 
@@ -246,6 +282,7 @@ impl Table {
         route: &Entry,
         prefix: &str,
         host: &str,
+        spelt: &[u8],
         path: &[u8],
         ends: &[u8],
     ) -> Result<(), Fault> {
@@ -253,7 +290,7 @@ impl Table {
             return Ok(());
         }
         let decides = |other: &Entry| matches!(other.action, Action::Forward | Action::Close);
-        let mut owners = self.of_narrower_hosts(route, path, ends, decides);
+        let mut owners = self.of_other_hosts(route, spelt, path, ends, decides);
         owners
             .extend(self.longest(host, path, ends, |other| decides(other) && other.shares_pool_with(route)));
         let closes = |other: &&Entry| other.action == Action::Close && other.path.len() > prefix.len();
@@ -283,10 +320,11 @@ impl Table {
             let applies = closed.path.len() > prefix.len()
                 && closed.may_be_meant_by(path)
                 && closed.shares_pool_with(route)
-                && (closed.takes_host(host) || closed.is_for_some_hosts_of(route));
+                && (closed.takes_host(host) || closed.is_for_other_hosts_than(route));
             let opens = |other: &Entry| {
                 other.action == Action::Forward
                     && other.shares_pool_with(route)
+                    && !closed.is_for_other_hosts_than(other)
                     && (other.host_rank(), other.path.len()) > (closed.host_rank(), closed.path.len())
             };
             if applies && self.longest(host, path, b"/", opens).is_none() {
@@ -333,24 +371,33 @@ impl Table {
         Ok(route)
     }
 
-    /// The routes in its pool that take `path` away from `route` for some of its hosts, among those that count.
-    fn of_narrower_hosts(
+    /// The routes in its pool that take `path` under other hosts than those of `route`, among those that count. It is one
+    /// meaning of the path that was `spelt`.
+    fn of_other_hosts(
         &self,
         route: &Entry,
+        spelt: &[u8],
         path: &[u8],
         ends: &[u8],
         counts: impl Fn(&Entry) -> bool,
     ) -> Vec<&Entry> {
         let mut hosts = BTreeSet::new();
         let mut found = Vec::new();
-        for other in self.by_prefix.iter().take_while(|other| other.host_rank() > route.host_rank()) {
-            if other.is_for_some_hosts_of(route)
-                && other.covers(path, ends)
-                && counts(other)
-                // A host's longest prefix comes first.
-                && hosts.insert(other.host.as_ref().map(|host| host.as_str()))
-                && other.shares_pool_with(route)
-            {
+        if !route.is_for_many_hosts() {
+            return found;
+        }
+        // Those of no host come last, and cannot be another host's than their own.
+        let hosted = self.by_prefix.iter().take_while(|other| other.host.is_some() || route.host.is_some());
+        for other in hosted {
+            let host = other.host.as_ref().map(|host| host.as_str());
+            if !other.covers(path, ends) || !counts(other) || hosts.contains(&host) {
+                continue;
+            }
+            // A host's longest prefix comes first, and hides its shorter ones unless a strict backend would miss it.
+            if has_prefix(spelt, &other.path, b"/", <[u8]>::eq) {
+                hosts.insert(host);
+            }
+            if other.is_for_other_hosts_than(route) && other.shares_pool_with(route) {
                 found.push(other);
             }
         }
@@ -387,6 +434,10 @@ impl Entry {
         self.takes_host(host) && self.host_rank() >= route.host_rank()
     }
 
+    fn is_direct(&self) -> bool {
+        self.action == Action::Forward
+    }
+
     fn forwards(&self) -> bool {
         matches!(self.action, Action::Forward | Action::Rewrite(_))
     }
@@ -399,8 +450,24 @@ impl Entry {
         self.host.as_ref().map_or(0, Hosts::rank)
     }
 
-    fn is_for_some_hosts_of(&self, other: &Self) -> bool {
-        self.host.as_ref().is_some_and(|host| other.takes_host(host))
+    fn is_for_many_hosts(&self) -> bool {
+        self.host.as_ref().is_none_or(|hosts| hosts.starts_with('*'))
+    }
+
+    /// Whether a client could pass it by, by naming one of the many hosts of `route`. That does not count if `route` was
+    /// carved out of it, by both its hosts and its path.
+    fn is_for_other_hosts_than(&self, route: &Self) -> bool {
+        let encloses = self.takes_host(route.host.as_ref().map_or("", |hosts| hosts.as_str()))
+            && self.backend_prefix().len() <= route.backend_prefix().len();
+        route.is_for_many_hosts() && self.host != route.host && !encloses
+    }
+
+    /// The prefix that its backends see.
+    pub(crate) fn backend_prefix(&self) -> &str {
+        match &self.action {
+            Action::Rewrite(prefix) => prefix,
+            Action::Forward | Action::Answer | Action::Files | Action::Close => &self.path,
+        }
     }
 
     fn covers(&self, path: &[u8], ends: &[u8]) -> bool {
@@ -415,6 +482,41 @@ impl Entry {
     fn protects_more_than(&self, other: &Self) -> bool {
         self.requires_key && !other.requires_key || self.has_users
     }
+}
+
+impl Choice {
+    fn only(route: &Entry) -> Self {
+        Self { route: route.id, others: Vec::new() }
+    }
+}
+
+/// The say of each route whose handlers may be `reached` by a request of `route`. A backend gets the path `sent`.
+fn says(route: &Entry, reached: &[&Entry], host: &str, sent: &[u8]) -> impl Iterator<Item = (usize, Say)> {
+    // A backend may tell hosts apart, may keep a format as part of a name, and may differ from those of another pool.
+    let is_sure = move |other: &Entry| {
+        other.takes_host(host)
+            && has_prefix(sent, other.backend_prefix(), b"/", <[u8]>::eq)
+            && route.pools.iter().all(|pool| other.pools.contains(pool))
+    };
+    let own = route.backend_prefix().len();
+    let sure = reached.iter().filter(move |other| is_sure(other));
+    let deepest = sure.clone().map(|other| other.backend_prefix().len()).fold(own, usize::max);
+    // Of several with one prefix, the one that forwards it unchanged comes first.
+    let owners = sure.filter(|other| other.backend_prefix().len() == deepest);
+    let owner = owners.min_by_key(|other| (other.action != Action::Forward, other.id)).map(|owner| owner.id);
+    reached.iter().map(move |other| {
+        let depth = other.backend_prefix().len();
+        let say = if depth < own || depth < deepest && is_sure(other) {
+            Say::Guard
+        } else if depth == 0 {
+            Say::Twin
+        } else if owner == Some(other.id) {
+            Say::Owner
+        } else {
+            Say::Lookalike
+        };
+        (other.id, say)
+    })
 }
 
 /// Calls `visit` with each path that a backend may take one of these `readings` for.

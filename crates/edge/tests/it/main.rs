@@ -36,6 +36,7 @@ mod one_phone;
 mod operations;
 mod order;
 mod ordinary_posts;
+mod other_ways;
 mod own_keys;
 mod own_pauses;
 mod payment_faults;

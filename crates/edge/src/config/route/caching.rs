@@ -28,17 +28,6 @@ concern! {
 }
 
 impl CacheSettings {
-    pub(super) fn restrict(&mut self, other: &Self) {
-        self.cache &= other.cache;
-        self.cache_ignores_query.retain(|own| other.cache_ignores_query.contains(own));
-        if self.cache_default_ttl.as_deref() > other.cache_default_ttl.as_deref() {
-            self.cache_default_ttl.clone_from(&other.cache_default_ttl);
-        }
-        self.cache_ignores_client &= other.cache_ignores_client;
-        self.cache_is_public &= other.cache_is_public;
-        self.compress &= other.compress;
-    }
-
     /// Whether anything depends on a request's having credentials.
     pub(crate) fn minds_credentials(&self) -> bool {
         self.compress || self.cache_default_ttl.is_some() && !self.cache_is_public

@@ -4,6 +4,7 @@ mod caching;
 mod concern;
 mod cors;
 mod header_edits;
+mod meet;
 mod methods;
 mod payments;
 pub(super) mod presets;
@@ -21,6 +22,7 @@ pub(crate) use self::caching::CacheSettings;
 use self::concern::{OneOf, concern};
 pub(crate) use self::cors::{CorsSettings, Origin};
 pub(crate) use self::header_edits::{Editable, HeaderEdits, Template, Values};
+pub(crate) use self::meet::Changed;
 pub(crate) use self::methods::Methods;
 use self::payments::PaymentSettings;
 use self::presets::Stated;
@@ -68,15 +70,6 @@ concern! {
 }
 
 impl RouteSettings {
-    /// For a path that may reach the handler of either route: keeps what one demands, and only what both allow.
-    pub(crate) fn restrict(&mut self, other: &Self) {
-        self.hedge &= other.hedge;
-        self.streaming &= other.streaming;
-        self.max_body = self.max_body.into_iter().chain(other.max_body).min();
-        self.caching.restrict(&other.caching);
-        self.payments.restrict(&other.payments);
-    }
-
     pub(crate) fn takes_host(&self, host: &str) -> bool {
         self.host.as_ref().is_none_or(|hosts| hosts.matches(host))
     }

@@ -54,29 +54,4 @@ impl PaymentSettings {
             _ => Ok(()),
         }
     }
-
-    pub(super) fn restrict(&mut self, other: &Self) {
-        if self.settle_path != other.settle_path {
-            self.settle_path = None;
-        }
-        self.backend_deduplicates &= other.backend_deduplicates;
-        self.backend_reads_body_first &= other.backend_reads_body_first;
-        if let Some(statuses) = &mut self.refused_statuses {
-            statuses.retain(|own| other.refuses_with(**own));
-        }
-        self.caller_headers = match (self.caller_headers.take(), &other.caller_headers) {
-            (Some(own), Some(more)) => Some([own, more.clone()].concat()),
-            _ => None,
-        };
-        self.ignored_headers.retain(|own| other.ignored_headers.iter().any(|it| **it == **own));
-        self.ignored_cookies.retain(|own| other.ignored_cookies.contains(own));
-        self.credential_headers
-            .get_or_insert_default()
-            .extend(other.credential_headers.iter().flatten().cloned());
-        self.credential_cookies
-            .get_or_insert_default()
-            .extend(other.credential_cookies.iter().flatten().cloned());
-        self.credential_headers.take_if(|names| names.is_empty());
-        self.credential_cookies.take_if(|names| names.is_empty());
-    }
 }
