@@ -40,3 +40,18 @@ and only the call that prepared the handle can give it up again. `outbox/rules.r
 strace kills the command, or fails its call with ENOSPC, at each `mkdir`, `flock`, `write`, `fsync`, `rename`, `unlink` and send in turn.
 It counts each thread's calls apart, and strikes the first thread to reach a count, so a later thread's early writes are passed over.
 The simulation gives each phone a real folder, and kills apps, fills and slows their disks, and sets their clocks.
+
+## One entry is one payment
+
+The outside test of 0.6.0 found four ways to pay an entry twice or as another user, and four to delete one that had not run.
+
+| Question | Chosen | The others, and why not |
+| --- | --- | --- |
+| How is a copy known? | Each entry holds the inode number and time of birth of the file that it was written to | *A key drawn at `enqueue`* protects only within the ledger's retention, and gives up `Refused` and `Expired`. *One marker for the folder* survives a restore into that folder. *The inode alone* is given out again by ext4 as soon as it is free. *The time of birth alone* is copied by Apple's tools. *`ctime`* moves when an update of the system labels files anew. *A secret in the Keystore* is no part of the Rust client or the command. |
+| What of a copy that has a handle? | It is only asked about | *Resuming it* looks safe. But the original may have been refused, given that handle up, and paid under the next. |
+| What of a backup of hard links? | A file that loses its name and has another is emptied | It is the same file, so nothing else tells it apart. |
+| Whose token is it? | The entry names its account, and a route with `user` compares | *Reading the token on the phone* works only for JWTs, and guesses at the claim. *Remembering the first user* does not help an entry that has never been sent. A route that does not verify users still cannot tell. |
+| How are cancelled calls ordered? | A call waits for the lock in its own future, and only then hands its work to a thread | *A queue for each folder in the process* misses a second spelling of the path, and can be held through a fork. |
+| Which refusals end an entry? | A list of those that find fault with the request | The list of those that do not had missed 404, 405, redirects and every gRPC status. |
+
+A rolled-back snapshot of a whole file system keeps the files themselves. Nothing on the device can tell that it has happened.

@@ -36,8 +36,8 @@ enum Command {
     /// Send an account's payments in order, and print a line of JSON for each
     #[command(
         after_help = "Exits with 0 once none is left. If one has to stay, it exits with 3 if that has not run, \
-                            and with 4 if it may have. It also exits with 4 after one whose outcome stays unknown, and \
-                            with 1 after one that is damaged."
+                            and with 4 if it may have. But it always exits with 4 after one whose outcome stays unknown, and \
+                            otherwise with 1 after one that is damaged."
     )]
     Send {
         #[command(flatten)]
@@ -63,7 +63,7 @@ enum Command {
 struct Place {
     /// The outbox. It is made if need be
     folder: PathBuf,
-    /// Whose payments these are [default: nobody's]
+    /// Whose payments these are: the user's ID, as tokens have it [default: nobody's]
     #[arg(long, value_name = "NAME")]
     account: Option<String>,
 }
@@ -117,29 +117,42 @@ impl Place {
 async fn send(outbox: &Outbox, client: &Client, headers: HeaderMap) -> Result<ExitCode> {
     let mut sender = outbox.send(client, headers).await?;
     let mut code = 0;
-    loop {
+    let end = loop {
         match sender.next().await {
             Ok(Some(report)) => code = code.max(print_report(report)?),
-            Ok(None) => return Ok(ExitCode::from(code)),
+            Ok(None) => break ExitCode::SUCCESS,
             Err(OutboxError::Stuck { id, cause }) => {
                 eprintln!("larkwire: entry {id} stays in the outbox, with all after it");
-                return Ok(explain(&cause));
+                break explain(&cause);
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => {
+                eprintln!("larkwire: {error}");
+                break ExitCode::FAILURE;
+            }
         }
-    }
+    };
+    // An entry that stays is heard of again, and one that is gone is not.
+    Ok(if code == 0 { end } else { ExitCode::from(code) })
 }
 
 /// Gives the exit code that it calls for. An entry whose line cannot be printed stays, and is reported again.
 fn print_report(Report { id, fate, .. }: Report) -> Result<u8> {
+    let mut grpc = String::new();
     let (status, outcome, code) = match fate {
-        Fate::Answered(response) => (Some(response.status()), None, 0),
+        Fate::Answered(response) => {
+            let stated = response.headers().get_all("grpc-status").iter().next_back();
+            if let Some(code) = stated.and_then(|code| code.to_str().ok()?.parse::<u32>().ok()) {
+                grpc = format!(", \"grpc_status\": {code}");
+            }
+            (Some(response.status()), None, 0)
+        }
         Fate::Completed { status } => (status, Some("completed"), 0),
         Fate::Refused { status, .. } => (Some(status), Some("refused"), 0),
         Fate::Expired => (None, Some("expired"), 0),
         Fate::Unknown { reason, handle } => {
-            let key = handle.key().as_bytes().escape_ascii();
-            eprintln!("larkwire: entry {id} may have run, with the idempotency key {key}: {reason}");
+            let key =
+                handle.map(|it| format!(", with the idempotency key {}", it.key().as_bytes().escape_ascii()));
+            eprintln!("larkwire: entry {id} may have run{}: {reason}", key.unwrap_or_default());
             (None, Some("unknown"), 4)
         }
         Fate::Damaged { reason } => {
@@ -149,7 +162,7 @@ fn print_report(Report { id, fate, .. }: Report) -> Result<u8> {
     };
     let status = json!(status.map(|status| status.as_u16()));
     let outcome = outcome.map(|outcome| format!(", \"outcome\": \"{outcome}\"")).unwrap_or_default();
-    let line = format!("{{\"id\": {}, \"status\": {status}{outcome}}}\n", json!(id));
+    let line = format!("{{\"id\": {}, \"status\": {status}{grpc}{outcome}}}\n", json!(id));
     io::stdout().write_all(line.as_bytes()).context("cannot write to standard output")?;
     Ok(code)
 }

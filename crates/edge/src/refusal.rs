@@ -62,6 +62,7 @@ refusals! {
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";
     BAD_HANDLE: Invalid, 400, "bad_handle", "The larkwire-secret, larkwire-stamp or larkwire-reading header is malformed, or came without an idempotency-key.";
     BAD_TOKEN: Invalid, 401, "bad_token", "This route needs a valid bearer token. This attempt was not processed, but an earlier one may have been: renew the token, and keep any idempotency-key.";
+    WRONG_ACCOUNT: Invalid, 403, "wrong_account", "This payment was stored for another account than the token's user. An outbox's account must be its user's ID, as the token has it. This attempt was not processed.";
     BAD_API_KEY: Invalid, 401, "bad_api_key", "This route needs one of its API keys, and no other. This attempt was not processed.";
     BAD_PASSWORD: Invalid, 401, "bad_password", "This route needs a user and a password. This attempt was not processed.";
     TOO_LARGE: Invalid, 413, "too_large", "The request body is longer than this route's max_body, or than half of spool_budget. It was not processed.";

@@ -70,8 +70,7 @@ def _never_copy_pointers(module: dict[str, Any]) -> None:
         raise TypeError(f"cannot pickle a larkwire.{type(self).__name__}")
 
     def hand_over(self: Any) -> tuple[object, ...]:
-        # A parsed copy counts as a use, and this process would not see one that is parsed elsewhere.
-        return type(self).parse, (type(self).parse(self.stored()).stored(),)
+        return type(self).parse, (self.stored(),)
 
     for each in module.values():
         if "_uniffi_clone_handle" in getattr(each, "__dict__", ()):

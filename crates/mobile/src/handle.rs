@@ -1,19 +1,17 @@
 //! A payment's handle, as an app stores it.
 
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
 use http::Extensions;
 use larkwire::payment;
 
-use crate::per_process::PerProcess;
 use crate::{InvalidInput, forks};
 
 /// What it takes to send a payment again, or ask about it, without it running twice.
 #[derive(Debug, uniffi::Object)]
 pub struct Handle {
     inner: payment::Handle,
-    origin: Option<Arc<Origin>>,
+    origin: Option<Origin>,
     /// The URL that the app gave, and the one that OkHttp was redirected to before the payment got its key.
     /// Only handles that 0.3.0 stored have them.
     redirect: Option<[String; 2]>,
@@ -22,17 +20,11 @@ pub struct Handle {
 /// What lets the first send of a prepared payment end as "not processed", while nothing else can send it.
 #[derive(Debug)]
 struct Origin {
-    key: http::HeaderValue,
     /// What `prepare` put on the request.
     extensions: Extensions,
-    /// The sends that have begun, and the copies that have been parsed.
+    /// The sends that have begun.
     uses: AtomicUsize,
     era: usize,
-}
-
-fn origins() -> MutexGuard<'static, Vec<Weak<Origin>>> {
-    static ORIGINS: PerProcess<Mutex<Vec<Weak<Origin>>>> = PerProcess::new();
-    ORIGINS.get_or_default().lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 static HAS_HAD_HANDLE: AtomicBool = AtomicBool::new(false);
@@ -55,22 +47,23 @@ impl Handle {
             [inner, from, to, ""] => (inner, Some([url(from)?, url(to)?])),
             _ => (stored.trim(), None),
         };
-        let copy = Self { redirect, ..Self::sent(inner.parse().map_err(InvalidInput::new)?) };
-        for origin in
-            origins().iter().filter_map(Weak::upgrade).filter(|origin| origin.key == copy.inner.key())
-        {
-            origin.uses.fetch_add(1, Ordering::SeqCst);
-        }
-        Ok(copy)
+        Ok(Self { redirect, ..Self::sent(inner.parse().map_err(InvalidInput::new)?) })
     }
 
     /// The text to store. It holds a secret: keep it as you would a session token.
+    ///
+    /// Any process can pay with that text. So from now on, sending this handle counts as resuming its payment.
     pub fn stored(&self) -> String {
         let inner = String::from(self.inner.clone());
         match &self.redirect {
             Some([from, to]) => format!("{inner}@{}@{}@", hex::encode(from), hex::encode(to)),
             None => inner,
         }
+    }
+
+    /// For the bindings' own use: whether both stand for one payment.
+    pub fn is_same_as(&self, other: &Self) -> bool {
+        self.inner == other.inner && self.redirect == other.redirect
     }
 
     /// For a handle that 0.3.0 stored: where OkHttp sent the payment, if its request was to `url` and was redirected.
@@ -88,7 +81,7 @@ impl Handle {
         self.inner.stamp().is_some()
     }
 
-    /// Whether it is fresh from `prepare`, or has only been refused since, so that its payment cannot have run.
+    /// Whether it has been neither stored nor sent since `prepare`, or only refused, so that its payment cannot have run.
     pub fn is_unused(&self) -> bool {
         !self.is_used_beyond(0)
     }
@@ -102,11 +95,7 @@ impl Handle {
 
 impl Handle {
     pub(crate) fn prepared(inner: payment::Handle, extensions: Extensions) -> Self {
-        let origin =
-            Arc::new(Origin { key: inner.key().clone(), extensions, uses: 0.into(), era: forks::era() });
-        let mut origins = origins();
-        origins.retain(|origin| origin.strong_count() > 0);
-        origins.push(Arc::downgrade(&origin));
+        let origin = Origin { extensions, uses: 0.into(), era: forks::era() };
         Self { origin: Some(origin), ..Self::sent(inner) }
     }
 
@@ -115,9 +104,9 @@ impl Handle {
         Self { inner, origin: None, redirect: None }
     }
 
-    /// After a fork there is none, since neither side sees the other's uses.
+    /// There is none once anything else can send it: its stored text, another object, or the other side of a fork.
     fn origin(&self) -> Option<&Origin> {
-        self.origin.as_deref().filter(|origin| origin.era == forks::era())
+        self.origin.as_ref().filter(|origin| origin.era == forks::era() && !self.inner.is_shared())
     }
 
     /// Notes a send. Only the first gets the extensions that make it one.

@@ -1,5 +1,6 @@
 //! Payments that are stored with no network, and sent later. See docs/reference/outbox.md.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -11,9 +12,14 @@ use crate::message::header_map;
 use crate::per_process::PerProcess;
 use crate::{BypassProxy, Cause, Client, Head, Header, Request, RequestError, runtime};
 
-/// One account's entries in a folder, which several accounts and processes can share. Keep it out of backups.
+/// One account's entries in a folder, which several accounts and processes can share. A copy of it sends nothing.
 #[derive(uniffi::Object)]
-pub struct Outbox(outbox::Outbox);
+pub struct Outbox {
+    folder: String,
+    account: Option<String>,
+    /// A fork may come while a call holds its queue.
+    inner: PerProcess<outbox::Outbox>,
+}
 
 /// For the bindings' own use: the source of `send`. While it lives, nothing else sends for its account.
 #[derive(uniffi::Object)]
@@ -29,7 +35,7 @@ pub struct OutboxEntry {
     pub id: String,
     /// There is none if the entry cannot be read.
     pub url: Option<String>,
-    /// It has been sent and not refused, or it cannot be read.
+    /// It has been sent and not refused, or it is a copy, or it cannot be read.
     pub may_have_run: bool,
 }
 
@@ -51,7 +57,7 @@ pub struct OutboxReport {
 pub enum Fate {
     /// This is its result, which may be an error of the backend's.
     Answered {
-        /// The status and headers.
+        /// The status, the headers, and then any trailers, such as `grpc-status`.
         head: Head,
         /// The body.
         body: Vec<u8>,
@@ -74,10 +80,10 @@ pub enum Fate {
     Unknown {
         /// Why.
         reason: String,
-        /// The idempotency key, by which an operator can look it up.
-        key: String,
+        /// The idempotency key, by which an operator can look it up. A copy that was made before the first attempt has none.
+        key: Option<String>,
     },
-    /// Its file cannot be read, so it may or may not have run.
+    /// Its file is damaged, so it may or may not have run.
     Damaged {
         /// Where it was, and what is wrong with it.
         reason: String,
@@ -127,7 +133,7 @@ impl Outbox {
     /// The entries of `account`, or those of none. The folder is made when it is first needed.
     #[uniffi::constructor(default(account = None))]
     pub fn new(folder: String, account: Option<String>) -> Self {
-        Self(outbox::Outbox::new(folder, account.as_deref()))
+        Self { folder, account, inner: PerProcess::new() }
     }
 
     /// Stores a write as a payment, and gives its ID once it is on disk. No attempt begins after `expires_in_ms`.
@@ -155,7 +161,7 @@ impl Outbox {
                 request.extensions_mut().insert(Expires(at));
             }
         }
-        let outbox = self.0.clone();
+        let outbox = self.inner();
         Ok(runtime::run(async move { outbox.enqueue(request).await }).await?)
     }
 
@@ -166,7 +172,7 @@ impl Outbox {
 
     /// Deletes an entry, and gives what it was. If that cannot have run, it never will.
     pub async fn remove(&self, id: String) -> Result<Option<OutboxEntry>, OutboxError> {
-        let outbox = self.0.clone();
+        let outbox = self.inner();
         Ok(runtime::run(async move { outbox.remove(&id).await }).await?.map(Into::into))
     }
 
@@ -186,7 +192,7 @@ impl Outbox {
                     .map_err(|error| stuck(entry.id.clone(), error, None))?;
             }
         }
-        let (outbox, client) = (self.0.clone(), client.for_request().map_err(invalid)?);
+        let (outbox, client) = (self.inner(), client.for_request().map_err(invalid)?);
         let sender = runtime::run(async move { outbox.send(&client, headers).await }).await?;
         Ok(OutboxSender {
             sender: PerProcess::of(Arc::new(Some(sender).into())),
@@ -196,8 +202,14 @@ impl Outbox {
 }
 
 impl Outbox {
+    fn inner(&self) -> outbox::Outbox {
+        let make = || Ok::<_, Infallible>(outbox::Outbox::new(&self.folder, self.account.as_deref()));
+        let Ok(inner) = self.inner.get_or_make(make);
+        inner.clone()
+    }
+
     async fn list(&self) -> Result<Vec<outbox::Pending>, OutboxError> {
-        let outbox = self.0.clone();
+        let outbox = self.inner();
         Ok(runtime::run(async move { outbox.pending().await }).await?)
     }
 }
@@ -252,7 +264,8 @@ impl From<outbox::Report> for OutboxReport {
             }
             outbox::Fate::Expired => Fate::Expired,
             outbox::Fate::Unknown { reason, handle } => {
-                Fate::Unknown { reason, key: String::from_utf8_lossy(handle.key().as_bytes()).into_owned() }
+                let key = handle.map(|it| String::from_utf8_lossy(it.key().as_bytes()).into_owned());
+                Fate::Unknown { reason, key }
             }
             outbox::Fate::Damaged { reason } => Fate::Damaged { reason },
         };

@@ -88,7 +88,11 @@ class Fork(unittest.TestCase):
 
     def test_a_handle_that_has_left_its_process_counts_as_used(self) -> None:
         client = new_client()
-        ways: list[Callable[[Any], object]] = [pickle.dumps, lambda it: self.assertIs(in_fork(it.is_unused), False)]
+        ways: list[Callable[[Any], object]] = [
+            pickle.dumps,
+            lambda it: it.stored(),
+            lambda it: self.assertIs(in_fork(it.is_unused), False),
+        ]
         for hand_over in ways:
             handle = asyncio.run(client.prepare(Request(url=f"{URL}/pay/7", method="POST")))
             self.assertTrue(handle.is_unused())

@@ -212,6 +212,15 @@ class Binding(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((await restarted.status(handle, self.payment("pay"))).response.body, b"paid 12.50")
         self.assertEqual(await self.count(), 1)
 
+    async def test_a_handle_is_used_once_another_object_for_it_is(self):
+        handle = await self.client.prepare(self.payment("guarded"))
+        refusal = await self.client.send(self.payment("guarded", handle))
+        self.assertEqual((refusal.head.status, handle.is_unused()), (401, True))
+        payment = self.payment("guarded", refusal.head.handle)
+        payment.headers = [Header(name="authorization", value="fresh")]
+        await self.client.send(payment)
+        self.assertEqual((await self.count(), handle.is_unused()), (1, False))
+
     async def test_a_ticket_passes_from_one_client_to_the_next_and_is_used_once(self):
         with tempfile.TemporaryDirectory() as folder:
             used = set()

@@ -34,6 +34,10 @@ safeguards! {
     DroppedRepeats,
     /// An outbox's entry that may have left keeps its handle.
     StoredHandle,
+    /// A copy of such an entry is not sent.
+    CopiedEntry,
+    /// A subscription takes no stream that was asked for before it had a place.
+    OnePlace,
     /// A download goes on only with a response that has its tag.
     SameVersion,
     /// The edge does not repeat a write with no key once it may have run.

@@ -278,3 +278,18 @@ async fn an_outbox_of_format_1_opens_whole() {
     );
     assert_eq!((code, site.take_runs()), (4, vec!["café\n12.50".into()]));
 }
+
+#[tokio::test]
+async fn a_restored_outbox_pays_nothing_and_says_so_although_a_later_entry_stays() {
+    let site = Site::start().await;
+    site.add("1", &[]).await;
+    let [outbox, backup] = ["outbox", "backup"].map(|name| site.stage.file(name));
+    assert!(Command::new("cp").arg("-a").arg(&outbox).arg(&backup).status().await.unwrap().success());
+    assert_eq!(site.send(&[]).await.0, 0);
+    fs::remove_dir_all(&outbox).unwrap();
+    fs::rename(backup, outbox).unwrap();
+    site.add("2", &[]).await;
+    let (code, reports) = site.send(&["-H", "authorization: stale"]).await;
+    assert_eq!((code, reports.len(), &reports[0]["outcome"]), (4, 1, &"unknown".into()));
+    assert_eq!((site.send(&[]).await.0, site.take_runs()), (0, vec!["1".into(), "2".into()]));
+}

@@ -47,6 +47,7 @@ pub(crate) struct Proof {
     stamp: Option<Stamp>,
     reading: Option<Reading>,
     drawn: Option<Drawn>,
+    account: Option<HeaderValue>,
 }
 
 impl Proof {
@@ -59,6 +60,7 @@ impl Proof {
             stamp: Stamp::from_headers(headers),
             reading: Reading::from_headers(headers),
             drawn: Drawn::from_headers(headers),
+            account: headers.get(payment::ACCOUNT).cloned(),
         };
         // Ignoring a stamp that cannot be read would let a forgotten payment run again.
         let whole = proof.secret.is_some() == headers.contains_key(payment::SECRET)
@@ -87,6 +89,9 @@ impl Proof {
             None => Key::new(host, None, text.as_bytes()),
             Some(users) => {
                 let user = users.verify(head.as_fields())?;
+                if self.account.is_some_and(|account| account != payment::account_tag(&user.id)) {
+                    return Err(Refusal::WRONG_ACCOUNT);
+                }
                 let key = Key::new(host, Some(user.id.as_bytes()), text.as_bytes());
                 key.map(|key| key.named_by(users.claim()).issued_by(user.issuer.as_bytes()))
             }

@@ -117,3 +117,18 @@ async fn a_handle_outlives_an_expired_token_and_no_refusal_of_it_reads_as_not_ch
     assert!(matches!(client.status(&handle, post("/pay")).await, Ok(Status::Answered(_))));
     assert_eq!(backend.requests(), 3);
 }
+
+#[tokio::test]
+async fn a_stored_handle_never_ends_as_not_processed() {
+    let (site, _backend) = Site::with_mock("").await;
+    let client = site.client();
+    for (is_stored, outcome) in [(false, Outcome::NotProcessed), (true, Outcome::OutcomeUnknown)] {
+        let mut payment = post("/pay");
+        let handle = client.prepare(&mut payment).await.unwrap();
+        if is_stored {
+            drop(String::from(handle));
+        }
+        let too_long = with(payment, &[("x-note", &"a".repeat(70_000))]);
+        assert_eq!(client.send(too_long).await.unwrap_err().outcome(), outcome);
+    }
+}

@@ -1,6 +1,7 @@
 use base64::Engine;
 use base64::engine::general_purpose::{URL_SAFE, URL_SAFE_NO_PAD};
 use jsonwebtoken::{Algorithm, EncodingKey, Header, encode, get_current_timestamp};
+use larkwire::client::outbox::{Fate, Outbox};
 use larkwire::payment::Verdict::{Invalid, Replayed};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::{Value, json};
@@ -57,6 +58,34 @@ async fn a_key_belongs_to_its_verified_user_across_tokens() {
         assert_eq!(site.ask(request).await.gist(), (200, verdict));
     }
     assert_eq!(backend.requests(), 2);
+}
+
+#[tokio::test]
+async fn a_payment_that_names_its_account_runs_for_no_other_user() {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let (site, backend) = site(&issuer).await;
+    let account = larkwire::payment::account_tag("ann");
+    for (user, gist) in [("bob", (403, Some(Invalid))), ("ann", (200, None))] {
+        let token = token(&issuer, &claims(user));
+        let fields = [("authorization", &*token), ("larkwire-account", account.to_str().unwrap())];
+        assert_eq!(site.ask(with(payment(), &fields)).await.gist(), gist);
+    }
+    assert_eq!(backend.requests(), 1);
+}
+
+#[tokio::test]
+async fn an_outbox_is_paid_only_by_its_own_user() {
+    let issuer = KeyPair::generate_for(&PKCS_ED25519).unwrap();
+    let (site, backend) = site(&issuer).await;
+    let outbox = Outbox::new(site.folder.path().join("outbox"), Some("ann"));
+    outbox.enqueue(payment().map(|_| "10 EUR")).await.unwrap();
+    let send = async |user| {
+        let login = [(http::header::AUTHORIZATION, token(&issuer, &claims(user)).parse().unwrap())];
+        outbox.send(&site.client(), login.into_iter().collect()).await.unwrap().next().await
+    };
+    assert!(send("bob").await.unwrap_err().to_string().contains("wrong_account"));
+    assert_eq!(backend.requests(), 0);
+    assert!(matches!(send("ann").await.unwrap().unwrap().fate, Fate::Answered(_)));
 }
 
 #[tokio::test]

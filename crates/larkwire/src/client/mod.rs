@@ -161,8 +161,8 @@ impl Client {
     /// The handle names the edge's ledger and its time, so this takes a round trip unless the connection is new. A key
     /// that the request already has is kept. A plain server has no ledger, so for one this fails.
     ///
-    /// Once a clone of the request has been sent and not refused, or this client has resumed the handle, every failure
-    /// of the first `send` is [`Outcome::OutcomeUnknown`].
+    /// Once the handle has been stored or resumed, or a clone of the request has been sent and not refused, every
+    /// failure of the first `send` is [`Outcome::OutcomeUnknown`].
     pub async fn prepare<B>(&self, request: &mut Request<B>) -> Result<Handle, Error> {
         if let Some(prepared) = request.extensions().get::<Prepared>() {
             return Ok(prepared.handle().clone());

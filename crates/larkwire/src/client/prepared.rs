@@ -23,8 +23,8 @@ struct Shared {
     calls: AtomicUsize,
 }
 
-/// The requests that one client has prepared, for as long as they exist. A handle that is resumed may have been
-/// through the app's storage, so it shares nothing with its request but its value.
+/// The requests that one client has prepared, for as long as they exist. A handle that is resumed may be
+/// another one with the same key, if the app chose that.
 #[derive(Default)]
 pub(super) struct PreparedRequests(Mutex<Vec<Weak<Shared>>>);
 
@@ -68,6 +68,7 @@ impl PreparedRequests {
 
     /// Tells the requests with `handle`'s key that another call has it.
     pub(super) fn resume(&self, handle: &Handle) -> Prepared {
+        handle.share();
         let requests = self.0.lock();
         let requests = requests.iter().filter_map(Weak::upgrade).map(Prepared);
         requests.filter(|request| request.handle().has_key(handle.key())).for_each(|it| it.begin_call());

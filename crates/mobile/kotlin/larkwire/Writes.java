@@ -324,7 +324,7 @@ final class Writes implements CallRecord {
     /** Refuses marks that are not the app's to act on. It sees a request at each stage, since a later one may drop them. */
     synchronized Marks check(okhttp3.Request request) throws LarkwireException {
         Marks marks = new Marks(request);
-        if (marks.handle != null && (declared.handle == null || !declared.handle.stored().equals(marks.handle.stored()))) {
+        if (marks.handle != null && (declared.handle == null || !declared.handle.isSameAs(marks.handle))) {
             hasSeenUsedHandle |= !marks.handle.isUnused();
             throw refusal(request, "an interceptor has given it a handle. Tag the request with its handle before newCall,"
                     + " and send each payment in a call of its own");

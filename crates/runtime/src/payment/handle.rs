@@ -2,6 +2,9 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
@@ -25,7 +28,20 @@ pub struct Handle {
     key_is_the_apps: bool,
     /// A key belongs to a host. Handles of the first format do not name theirs.
     host: Option<String>,
+    shared: Shared,
 }
+
+/// Whether a handle or any clone of it has been stored or resumed. That is no part of its value.
+#[derive(Clone, Default)]
+struct Shared(Arc<AtomicBool>);
+
+impl PartialEq for Shared {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Shared {}
 
 impl Handle {
     /// Makes a handle with a fresh key and secret.
@@ -49,7 +65,15 @@ impl Handle {
     pub fn with_key(key: HeaderValue, stamp: Option<Stamp>) -> Self {
         let secret = URL_SAFE_NO_PAD.encode(rand::random::<[u8; 16]>());
         let secret = HeaderValue::try_from(secret).expect("base64 is ASCII");
-        Self { key, secret, stamp, reading: None, key_is_the_apps: true, host: None }
+        Self {
+            key,
+            secret,
+            stamp,
+            reading: None,
+            key_is_the_apps: true,
+            host: None,
+            shared: Shared::default(),
+        }
     }
 
     /// The same handle, for the host of `uri` and no other.
@@ -62,6 +86,26 @@ impl Handle {
     #[doc(hidden)]
     pub fn other_host_than(&self, uri: &Uri) -> Option<&str> {
         self.host.as_deref().filter(|_| self.host != host_of(uri))
+    }
+
+    /// Whether something that the first call cannot see may send it, so that that call's failure proves nothing.
+    #[doc(hidden)]
+    pub fn is_shared(&self) -> bool {
+        self.shared.0.load(SeqCst)
+    }
+
+    /// Makes it and its clones [shared](Self::is_shared) for good. With no stamp nothing else can send it.
+    #[doc(hidden)]
+    pub fn share(&self) {
+        if self.stamp.is_some() {
+            self.shared.0.store(true, SeqCst);
+        }
+    }
+
+    /// A copy whose storing does not make this one shared. Its keeper must let nothing send it during the first call.
+    #[doc(hidden)]
+    pub fn for_sole_keeper(&self) -> Self {
+        Self { shared: Shared::default(), ..self.clone() }
     }
 
     /// The idempotency key.
@@ -146,8 +190,11 @@ impl fmt::Debug for Handle {
 
 /// The stored form, `v2:KEY:SECRET:HOST:ORIGIN:STAMP`, and then `:READING` if it has one. There is no
 /// `Display`, to keep the secret out of logs.
+///
+/// Any process can pay with that text. So from now on no call with this handle ends as not processed.
 impl From<Handle> for String {
     fn from(handle: Handle) -> Self {
+        handle.share();
         let [key, secret] = [handle.key, handle.secret].map(|value| URL_SAFE_NO_PAD.encode(value));
         let host = URL_SAFE_NO_PAD.encode(handle.host.unwrap_or_default());
         let origin = if handle.key_is_the_apps { "own" } else { "drawn" };
@@ -184,6 +231,7 @@ impl FromStr for Handle {
             reading: parts.next().map(str::parse).transpose().map_err(|_| BAD)?,
             key_is_the_apps: origin == "own" || was_converted,
             host: Some(String::from_utf8(bytes(host)?).map_err(|_| BAD)?).filter(|host| !host.is_empty()),
+            shared: Shared::default(),
         })
     }
 }

@@ -23,7 +23,8 @@ mod slots;
 mod stamp;
 mod verdict;
 
-use http::HeaderName;
+use http::{HeaderName, HeaderValue};
+use ring::digest::{SHA256, digest};
 
 #[doc(hidden)]
 pub use self::dated_key::drawn_at;
@@ -47,6 +48,8 @@ pub const STAMP_LIFE: HeaderName = HeaderName::from_static("larkwire-stamp-life"
 pub const READING: HeaderName = HeaderName::from_static("larkwire-reading");
 /// Request header: [`Drawn`].
 pub const DRAWN: HeaderName = HeaderName::from_static("larkwire-drawn");
+/// Request header: the [`account_tag`] of the only user who may make this payment.
+pub const ACCOUNT: HeaderName = HeaderName::from_static("larkwire-account");
 /// Response header, from an edge whose ledger is sharded: the [`Slots`] to draw new keys from.
 pub const SLOTS: HeaderName = HeaderName::from_static("larkwire-slots");
 /// Request header: a [`Query`].
@@ -76,6 +79,13 @@ pub const SETTING_STAMP_LIFE: u64 = 0x1a4c_1d04;
 pub const SETTING_AVOIDED_SLOTS: u64 = 0x1a4c_1d10;
 /// The HTTP/3 setting that holds the first number of a [`Reading`]. Each next one is 31 higher.
 pub const SETTING_READING: u64 = 0x1a4c_2001;
+
+/// The SHA-256 of a user's ID, in hex. An ID can be any text, which a header cannot hold.
+pub fn account_tag(user: &str) -> HeaderValue {
+    let hash = digest(&SHA256, user.as_bytes());
+    let text = String::from_iter(hash.as_ref().iter().map(|byte| format!("{byte:02x}")));
+    HeaderValue::try_from(text).expect("hex is ASCII")
+}
 
 /// Text that is not a stored [`Handle`] or a [`Stamp`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -72,8 +72,9 @@ pub(in crate::client) fn left_behind() -> Error {
     Error::new(Outcome::OutcomeUnknown, ErrorKind::Silent, "the edge stopped answering")
 }
 
-/// Turns an attempt's error into the whole request's.
+/// Turns an attempt's error into the whole request's. Another process may have paid with a shared handle.
 pub(in crate::client) fn conclude(error: Error, outcome: Outcome, handle: Option<&Handle>) -> Error {
+    let outcome = if handle.is_some_and(Handle::is_shared) { Outcome::OutcomeUnknown } else { outcome };
     let error = error.with_outcome(outcome);
     match (outcome, handle) {
         (Outcome::OutcomeUnknown, Some(handle)) => error.with_handle(handle.clone()),

@@ -14,7 +14,7 @@ const MAX_FIELDS: usize = 8192;
 /// Moves a `host` header into the URI, and removes the fields that belong to one connection.
 ///
 /// Each protocol has its own rules for both, and a key at another host, or a POST less its key, is a new payment.
-pub(super) fn settle(head: &mut Parts) -> Result<(), Error> {
+pub(in crate::client) fn settle(head: &mut Parts) -> Result<(), Error> {
     if head.headers.len() > MAX_FIELDS {
         let cause = format!("the request has more than {MAX_FIELDS} headers");
         return Err(Error::new(Outcome::NotProcessed, ErrorKind::TooLarge, cause));

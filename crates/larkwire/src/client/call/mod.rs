@@ -6,7 +6,7 @@
 mod attempts;
 mod early;
 mod failure;
-mod head;
+pub(super) mod head;
 mod ledger;
 mod machine;
 mod options;
@@ -31,6 +31,7 @@ pub(super) use self::machine::retry_after;
 use self::machine::{
     Action, AttemptId, Delivery, Event, Finish, Key, Kind, Machine, Payment, Plan, Remedy, Ruling, Turn, Wait,
 };
+pub(super) use self::options::LeaveBefore;
 use self::options::Options;
 pub use self::options::SafeToRunLate;
 use self::outgoing::Outgoing;

@@ -1,5 +1,7 @@
 //! What an app has asked for in a request's extensions. They are read here, once.
 
+use std::time::SystemTime;
+
 use http::request::Parts;
 
 use super::payments::Keyed;
@@ -20,8 +22,13 @@ use crate::controls::Controls;
 #[derive(Clone, Copy, Debug)]
 pub struct SafeToRunLate;
 
+/// A request extension: no attempt leaves from this time on, by the device's clock.
+#[derive(Clone, Copy)]
+pub(in crate::client) struct LeaveBefore(pub(in crate::client) SystemTime);
+
 pub(in crate::client) struct Options {
     pub(super) timeouts: Option<Timeouts>,
+    pub(super) leave_before: Option<LeaveBefore>,
     /// The handle that the app holds.
     pub(super) prepared: Option<Prepared>,
     pub(super) is_keyed: bool,
@@ -42,6 +49,7 @@ impl Options {
         let extensions = &mut head.extensions;
         Self {
             timeouts: extensions.remove(),
+            leave_before: extensions.remove(),
             prepared: extensions.remove(),
             is_keyed: extensions.remove::<Keyed>().is_some(),
             may_run_late: extensions.remove::<SafeToRunLate>().is_some() && head.method.is_idempotent(),

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures_util::future::BoxFuture;
 use http::request::Parts;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::failure::{Failure, left_behind};
 use super::head;
 use super::machine::{Plan, Way};
-use super::options::Options;
+use super::options::{LeaveBefore, Options};
 use crate::client::announcement::LastReading;
 use crate::client::authority;
 use crate::client::link::Link;
@@ -28,7 +28,7 @@ use crate::connection::EarlyRequest;
 use crate::order::ORDER;
 use crate::payment::{Handle, KEY};
 use crate::whole_writes::{FLAG, STREAM};
-use crate::{Body, Error, Outcome, Timeouts, untimed};
+use crate::{Body, Error, ErrorKind, Outcome, Timeouts, untimed};
 
 /// How long a refused request waits for another edge before it asks the first again.
 const DETOUR_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -186,6 +186,10 @@ impl Outgoing {
         }
         if self.needs_number {
             Box::pin(self.take_number(link, plan)).await?;
+        }
+        if self.options.leave_before.is_some_and(|LeaveBefore(time)| SystemTime::now() >= time) {
+            let error = Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request has expired");
+            return Err(Failure::lasting(error));
         }
         self.body.replay(&self.log).map_err(Failure::lasting)
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! SHA-256 of all that follows this line, in hex
-//! larkwire-outbox 1
+//! larkwire-outbox 2
 //! {"id": ..., "account": ..., "stage": ..., "method": ..., "uri": ..., "headers": [[NAME, VALUE]], ...}
 //! BODY
 //! ```
@@ -21,15 +21,31 @@ use crate::client::{EdgeHost, NoIndexing};
 use crate::payment::Handle;
 
 const NAME: &str = "larkwire-outbox ";
-const FORMAT: u32 = 1;
+/// The first differs only in that it lacks `file` and `names_account`.
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct Entry {
     pub(super) id: String,
     pub(super) account: Option<String>,
+    /// The edge is told the account. The account of an entry of format 1 need not be a user's ID.
+    pub(super) names_account: bool,
+    /// The file that it was written to, unless it is of format 1.
+    pub(super) file: Option<FileId>,
     pub(super) stage: Stage,
     /// Of its extensions, [`Expires`], [`NoIndexing`] and [`EdgeHost`] are stored.
     pub(super) request: Request<Bytes>,
+}
+
+/// What a file keeps through renames, restarts and updates of its app, and no copy of it has.
+///
+/// Some file systems give a new file a deleted one's number, and some tools copy the time of birth. None does both.
+/// A device's number is left out, since that can change at a restart.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct FileId {
+    pub(super) inode: u64,
+    /// Since 1970, if the system tells it.
+    pub(super) born_ns: Option<u64>,
 }
 
 /// How far an entry has come.
@@ -61,6 +77,9 @@ pub(super) enum Unreadable {
 struct Head {
     id: String,
     account: Option<String>,
+    #[serde(default)]
+    names_account: bool,
+    file: Option<FileId>,
     stage: Stage,
     method: String,
     uri: String,
@@ -74,13 +93,15 @@ struct Head {
 impl Entry {
     /// What comes before the body.
     pub(super) fn encode_head(&self) -> String {
-        let Self { id, account, stage, request } = self;
+        let Self { id, account, names_account, file, stage, request } = self;
         let fields = request.headers().iter();
         let expires =
             request.extensions().get().map(|Expires(at)| at.duration_since(UNIX_EPOCH).unwrap_or_default());
         let head = Head {
             id: id.clone(),
             account: account.clone(),
+            names_account: *names_account,
+            file: *file,
             stage: stage.clone(),
             method: request.method().to_string(),
             uri: request.uri().to_string(),
@@ -101,7 +122,9 @@ impl Entry {
         }
         let title = take_line(&mut file);
         match str::from_utf8(&title).ok().and_then(|title| title.strip_prefix(NAME)?.parse().ok()) {
-            Some(FORMAT) => Self::decode_rest(file).map_err(|cause| Unreadable::Damaged(cause.to_string())),
+            Some(1..=FORMAT) => {
+                Self::decode_rest(file).map_err(|cause| Unreadable::Damaged(cause.to_string()))
+            }
             Some(later) if later > FORMAT => Err(Unreadable::Later(later)),
             _ => Err(Unreadable::Damaged("it names no format".into())),
         }
@@ -127,7 +150,14 @@ impl Entry {
         if head.is_for_edges {
             request = request.extension(EdgeHost);
         }
-        Ok(Self { id: head.id, account: head.account, stage: head.stage, request: request.body(file)? })
+        Ok(Self {
+            id: head.id,
+            account: head.account,
+            names_account: head.names_account,
+            file: head.file,
+            stage: head.stage,
+            request: request.body(file)?,
+        })
     }
 }
 

@@ -17,7 +17,9 @@
 
 // `rules` decide what is done with an entry, and the `sender` does it. The `store` keeps each in a file, in the `format`.
 mod admission;
+mod ending;
 mod format;
+mod lock;
 mod rules;
 mod sender;
 mod store;
@@ -32,17 +34,18 @@ use std::time::SystemTime;
 use bytes::Bytes;
 use http::{HeaderMap, Method, Request, Response, StatusCode, Uri};
 
-pub use self::admission::{LOGIN_HEADERS, MAX_BODY_BYTES};
+pub use self::admission::{LOGIN_HEADERS, MAX_BODY_BYTES, MAX_HEAD_BYTES};
 use self::format::Stage;
+use self::lock::off_thread;
 pub use self::sender::Sender;
 pub use self::store::MAX_ENTRIES;
-use self::store::Store;
+use self::store::{Found, Store};
 use crate::payment::Handle;
 use crate::{Client, Error};
 
 /// One account's entries in a folder, which several accounts and processes can share.
 ///
-/// Keep the folder out of backups, since a copy of an entry that has not been sent is a second payment.
+/// Calls take effect in their order. A copy of the folder, as from a backup, sends nothing: see [`Fate::Unknown`].
 #[derive(Clone, Debug)]
 pub struct Outbox(Arc<Store>);
 
@@ -65,7 +68,7 @@ pub struct Report {
 /// How an entry has ended. The outbox does not send it again.
 #[derive(Debug)]
 pub enum Fate {
-    /// This is its result, which may be an error of the backend's.
+    /// This is its result, which may be an error of the backend's. Its trailers, such as `grpc-status`, follow its headers.
     Answered(Response<Bytes>),
     /// It ran, but its response is not to be had.
     Completed {
@@ -81,14 +84,14 @@ pub enum Fate {
     },
     /// It did not run, and its time has passed.
     Expired,
-    /// It may have run, and trying again would not tell.
+    /// It may have run, and trying again would not tell. That goes for a copy of an entry too.
     Unknown {
         /// Why.
         reason: String,
-        /// By its key an operator can look it up.
-        handle: Handle,
+        /// By its key an operator can look it up. A copy that was made before the first attempt has none.
+        handle: Option<Handle>,
     },
-    /// Its file cannot be read, so it may or may not have run. The file is kept, with the ending `.damaged`.
+    /// Its file is damaged, so it may or may not have run. The file is kept, with the ending `.damaged`.
     Damaged {
         /// Where it was, and what is wrong with it.
         reason: String,
@@ -103,7 +106,7 @@ pub struct Pending {
     pub id: String,
     /// Its method and URI, if it can be read.
     pub target: Option<(Method, Uri)>,
-    /// It has been sent and not refused, or it cannot be read.
+    /// It has been sent and not refused, or it is a copy, or it cannot be read.
     pub may_have_run: bool,
 }
 
@@ -148,6 +151,8 @@ pub enum OutboxError {
 
 impl Outbox {
     /// The entries of `account`, or those of none. The folder is made when it is first needed.
+    ///
+    /// The account is the user's ID, as tokens have it. A route that verifies users takes its entries from no other.
     pub fn new(folder: impl Into<PathBuf>, account: Option<&str>) -> Self {
         Self(Arc::new(Store::new(folder.into(), account)))
     }
@@ -157,49 +162,41 @@ impl Outbox {
     /// [`LOGIN_HEADERS`] are left out, and other credentials are refused: give them to [`send`](Self::send).
     pub async fn enqueue(&self, request: Request<impl Into<Bytes>>) -> Result<String, OutboxError> {
         let request = admission::admit(request.map(Into::into)).map_err(OutboxError::Invalid)?;
-        self.on_disk(move |store| store.add(request)).await
+        self.0.locked(move |store| store.add(request)).await
     }
 
     /// Becomes the one sender of this account. `headers`, such as its token, are added to each entry.
     pub async fn send(&self, client: &Client, headers: HeaderMap) -> Result<Sender, OutboxError> {
         admission::check_added(&headers).map_err(OutboxError::Invalid)?;
-        let turn = self.on_disk(Store::take_turn).await?;
+        let turn = self.0.take_turn().await?;
         Ok(Sender::new(self.clone(), turn, client.clone(), headers))
     }
 
     /// The entries, in their order.
     pub async fn pending(&self) -> Result<Vec<Pending>, OutboxError> {
-        self.on_disk(|store| {
-            let ids = store.list()?;
-            ids.iter().filter_map(|id| store.look(id).transpose()).collect()
-        })
-        .await
+        let ids = self.0.locked(Store::ids).await?;
+        let store = self.0.clone();
+        Ok(off_thread(move || ids.iter().filter_map(|id| store.look(id)).collect()).await)
     }
 
     /// Deletes an entry, and gives what it was. If that cannot have run, it never will.
     pub async fn remove(&self, id: &str) -> Result<Option<Pending>, OutboxError> {
         let id = id.to_owned();
-        self.on_disk(move |store| store.withdraw(&id)).await
-    }
-
-    /// The work goes on to its end, even if the future is dropped.
-    async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Store) -> T + Send + 'static) -> T {
-        let store = self.0.clone();
-        match tokio::task::spawn_blocking(move || work(&store)).await {
-            Ok(done) => done,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-            // The runtime is ending, and this task with it.
-            Err(_) => std::future::pending().await,
-        }
+        self.0.locked(move |store| store.withdraw(&id)).await
     }
 }
 
 impl Pending {
-    fn of(id: &str, entry: Option<&format::Entry>) -> Self {
-        Self {
-            id: id.to_owned(),
-            target: entry.map(|entry| (entry.request.method().clone(), entry.request.uri().clone())),
-            may_have_run: entry.is_none_or(|entry| matches!(entry.stage, Stage::Sent(_))),
-        }
+    fn of(id: &str, found: Option<Found>) -> Self {
+        let Some(Found { entry, is_copy }) = found else {
+            return Self { id: id.to_owned(), target: None, may_have_run: true };
+        };
+        let may_have_run = match entry.stage {
+            Stage::Unsent => is_copy,
+            Stage::Sent(_) => true,
+            Stage::Refused { .. } | Stage::Expired => false,
+        };
+        let target = Some((entry.request.method().clone(), entry.request.uri().clone()));
+        Self { id: id.to_owned(), target, may_have_run }
     }
 }

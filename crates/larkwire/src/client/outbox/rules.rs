@@ -9,6 +9,8 @@
 //! ```
 //!
 //! Only the call that prepared a handle can know that nothing else has sent it. So only that call leads out of `Sent`.
+//!
+//! A copy of an entry's file is never sent or changed. The original may have been paid since, even under another handle.
 
 use http::StatusCode;
 
@@ -26,6 +28,8 @@ pub(super) enum Plan {
     Report,
     /// It went to a server with no ledger, so it can be neither sent again nor asked about.
     GiveUp,
+    /// It is a copy with no handle to ask by.
+    Disown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -33,14 +37,17 @@ pub(super) enum Call {
     /// Prepare a handle, store it, and send.
     First,
     Resume,
-    /// Its time has passed, so ask for its status, which runs nothing.
+    /// Its time has passed, or it is a copy, so ask for its status, which runs nothing.
     Ask,
 }
 
 /// What a call has heard in place of a backend's result.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Heard {
+    /// A gRPC status comes as the HTTP status that means the same.
     Verdict(Verdict, StatusCode),
+    /// The client itself will not send it, whatever the token.
+    Unsendable,
     Nothing,
 }
 
@@ -57,13 +64,15 @@ pub(super) enum Next {
     StartAfresh,
 }
 
-pub(super) fn plan(stage: &Stage, has_expired: bool) -> Plan {
+pub(super) fn plan(stage: &Stage, is_copy: bool, has_expired: bool) -> Plan {
+    let is_copy = is_copy && Safeguard::CopiedEntry.holds();
     match stage {
+        Stage::Unsent if is_copy => Plan::Disown,
         Stage::Unsent if has_expired => Plan::Expire,
         Stage::Unsent => Plan::Call(Call::First),
         Stage::Sent(_) if !Safeguard::StoredHandle.holds() => Plan::Call(Call::First),
         Stage::Sent(handle) if handle.stamp().is_none() => Plan::GiveUp,
-        Stage::Sent(_) if has_expired => Plan::Call(Call::Ask),
+        Stage::Sent(_) if has_expired || is_copy => Plan::Call(Call::Ask),
         Stage::Sent(_) => Plan::Call(Call::Resume),
         Stage::Refused { .. } | Stage::Expired => Plan::Report,
     }
@@ -75,11 +84,13 @@ impl Call {
         let is_lasting = match heard {
             Heard::Verdict(Verdict::Completed, _) => return Next::Completed,
             Heard::Verdict(verdict, status) => self.is_lasting(verdict, status),
+            Heard::Unsendable => true,
             Heard::Nothing => false,
         };
         if self == Self::First && has_not_run {
             // A new handle mends a stale stamp.
-            let is_refused = is_lasting && matches!(heard, Heard::Verdict(Verdict::Invalid, _));
+            let is_refused =
+                is_lasting && matches!(heard, Heard::Verdict(Verdict::Invalid, _) | Heard::Unsendable);
             return if is_refused { Next::Refused } else { Next::StartAfresh };
         }
         if is_lasting { Next::Unknown } else { Next::Keep }
@@ -88,7 +99,8 @@ impl Call {
     /// Whether the same answer would come later, and with another token.
     fn is_lasting(self, verdict: Verdict, status: StatusCode) -> bool {
         match verdict {
-            Verdict::Invalid => !matches!(status.as_u16(), 401 | 403 | 407 | 408 | 425 | 429 | 500..),
+            // These find fault with the request itself. Any other may be about its token, a route or a starting backend.
+            Verdict::Invalid => matches!(status.as_u16(), 400 | 402 | 406 | 409..=415 | 422 | 431),
             // Any other doubt is settled in time. An entry that has expired holds up no other for that.
             Verdict::Unknown => self == Self::Ask || matches!(status.as_u16(), 410 | 412),
             Verdict::Stale | Verdict::Mismatch | Verdict::Absent => true,

@@ -2,24 +2,28 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use http::{HeaderMap, Request, Response, StatusCode};
 use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
 
+use super::ending::Ending;
 use super::format::{Entry, Latin1, Stage, Unreadable};
 use super::rules::{Call, Heard, Next, Plan, plan};
-use super::store::{Store, Turn};
-use super::{Expires, Fate, MAX_BODY_BYTES, Outbox, OutboxError, Report};
-use crate::client::call::payments;
-use crate::client::{HandleUnused, timeouts};
-use crate::payment::{Handle, Verdict};
+use super::store::{Found, Store, Turn};
+use super::{Expires, Fate, Outbox, OutboxError, Report, admission};
+use crate::client::call::{LeaveBefore, payments};
+use crate::client::{SentHandle, timeouts};
+use crate::deadline::{SUSPENSION, after};
+use crate::payment::{self, Handle};
 use crate::{Body, Client, Error, ErrorKind, Outcome, Timeouts};
 
-/// How much of a refusal's body is kept.
-const REFUSAL_BYTES: usize = 64 << 10;
+/// How often the device's clock is read while an entry that can expire is being sent.
+const CLOCK_POLL: Duration = Duration::from_millis(100);
 
 /// Sends one account's entries, one at a time. While it lives, nothing else does. See [`Outbox::send`].
 pub struct Sender {
@@ -37,17 +41,6 @@ pub struct Sender {
 enum Reported {
     Ended(String),
     Damaged(String),
-}
-
-/// How a call has ended.
-enum Ending {
-    Result(Response<Bytes>),
-    /// With the body of the edge's answer, if there was one.
-    Failure {
-        heard: Heard,
-        body: Bytes,
-        error: Error,
-    },
 }
 
 impl Sender {
@@ -88,24 +81,28 @@ impl Sender {
     /// Gives `None` if the app has removed the entry.
     async fn report_on(&self, id: String) -> Result<Option<Report>, OutboxError> {
         let wanted = id.clone();
-        let mut entry = match self.on_disk(move |store, _| store.read(&wanted)).await? {
+        let Found { mut entry, is_copy } = match self.on_disk(move |store, _| store.read(&wanted)).await? {
             None => return Ok(None),
-            Some(Ok(entry)) => entry,
+            Some(Ok(found)) => found,
             Some(Err(Unreadable::Later(format))) => return Err(OutboxError::TooNew { id, format }),
             Some(Err(Unreadable::Damaged(cause))) => {
                 let reason = format!("{} is damaged: {cause}", self.outbox.0.path(&id).display());
                 return Ok(Some(Report { id, request: None, fate: Fate::Damaged { reason } }));
             }
         };
-        let fate = self.bring_to_its_end(&mut entry).await?;
+        let fate = self.bring_to_its_end(&mut entry, is_copy).await?;
         Ok(fate.map(|fate| Report { id, request: Some(entry.request), fate }))
     }
 
-    async fn bring_to_its_end(&self, entry: &mut Entry) -> Result<Option<Fate>, OutboxError> {
+    async fn bring_to_its_end(&self, entry: &mut Entry, is_copy: bool) -> Result<Option<Fate>, OutboxError> {
         loop {
-            let stage = match plan(&entry.stage, time_left(entry).is_zero()) {
+            let stage = match plan(&entry.stage, is_copy, time_left(entry).is_zero()) {
                 Plan::Report => return Ok(Some(stored_fate(&entry.stage))),
                 Plan::GiveUp => return Ok(Some(unknown(entry, "its server keeps no ledger"))),
+                Plan::Disown => {
+                    let reason = "it is a copy, as from a backup, and the original may have been sent".into();
+                    return Ok(Some(Fate::Unknown { reason, handle: None }));
+                }
                 Plan::Expire => Stage::Expired,
                 Plan::Call(call) => {
                     let Some(ending) = self.call(call, entry).await? else { return Ok(None) };
@@ -142,6 +139,11 @@ impl Sender {
     async fn call(&self, call: Call, entry: &mut Entry) -> Result<Option<Ending>, OutboxError> {
         let mut request = entry.request.clone();
         request.headers_mut().extend(self.headers.clone());
+        if let (Some(account), true) = (&entry.account, entry.names_account) {
+            request.headers_mut().insert(payment::ACCOUNT, payment::account_tag(account));
+        }
+        let left = SentHandle::default();
+        request.extensions_mut().insert(left.clone());
         let sent = match call {
             Call::First => {
                 self.end_by_expiry(&mut request, entry);
@@ -149,30 +151,25 @@ impl Sender {
                     Ok(handle) => handle,
                     // Nothing has left, and nothing that it says is about this entry.
                     Err(error) => {
-                        return Ok(Some(failure(Heard::Nothing, error.with_outcome(Outcome::NotProcessed))));
+                        let error = error.with_outcome(Outcome::NotProcessed);
+                        return Ok(Some(failure_of(entry, error, |it| Ending::failure(Heard::Nothing, it))));
                     }
                 };
-                if !self.store(entry, Stage::Sent(handle)).await? {
+                if !self.store(entry, Stage::Sent(handle.for_sole_keeper())).await? {
                     return Ok(None);
                 }
                 self.end_by_expiry(&mut request, entry);
-                self.client.send(request).await
+                unless_slept_through(entry, &left, self.client.send(request)).await
             }
             Call::Resume => {
                 self.end_by_expiry(&mut request, entry);
-                self.client.resume(handle_of(entry), request).await
+                unless_slept_through(entry, &left, self.client.resume(handle_of(entry), request)).await
             }
             Call::Ask => self.client.send(payments::status_query(handle_of(entry), request)).await,
         };
         Ok(Some(match sent {
-            Ok(response) => read(response, call).await,
-            Err(error) => {
-                let verdict = error.refusal().and_then(|(headers, _)| Verdict::from_headers(headers));
-                let heard = verdict
-                    .zip(error.status())
-                    .map_or(Heard::Nothing, |(verdict, status)| Heard::Verdict(verdict, status));
-                failure(heard, error)
-            }
+            Ok(response) => Ending::of_response(response, call).await,
+            Err(error) => failure_of(entry, error, Ending::of_error),
         }))
     }
 
@@ -181,6 +178,9 @@ impl Sender {
         let usual = Timeouts { head: timeouts::ORDINARY, body_stall: timeouts::ORDINARY };
         let usual = self.client.routes.context().timeouts.unwrap_or(usual);
         request.extensions_mut().insert(Timeouts { head: usual.head.min(time_left(entry)), ..usual });
+        if let Some(Expires(time)) = entry.request.extensions().get() {
+            request.extensions_mut().insert(LeaveBefore(*time));
+        }
     }
 
     /// Returns whether the entry is still there.
@@ -190,58 +190,63 @@ impl Sender {
         }
         entry.stage = stage;
         let entry = entry.clone();
-        self.on_disk(move |store, _| store.replace(&entry)).await
+        self.on_disk(move |store, _| store.replace(entry)).await
     }
 
     /// The work holds the turn, since it can outlive this sender. It begins only once the last has ended.
     async fn on_disk<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&Store, &mut Turn) -> T + Send + 'static,
-    ) -> T {
+        work: impl FnOnce(&Store, &mut Turn) -> Result<T, OutboxError> + Send + 'static,
+    ) -> Result<T, OutboxError> {
         let mut turn = self.turn.clone().lock_owned().await;
-        self.outbox.on_disk(move |store| work(store, &mut turn)).await
+        self.outbox.0.locked(move |store| work(store, &mut turn)).await
     }
 }
 
-async fn read(response: Response<Body>, call: Call) -> Ending {
-    let (head, body) = response.into_parts();
-    let status = head.status;
-    match Verdict::from_headers(&head.headers) {
-        // A proxy may have answered a question, which no backend does.
-        None if call == Call::Ask => {
-            let cause = format!("its status was asked for, and the answer was {status}");
-            failure(
-                Heard::Nothing,
-                Error::new(Outcome::OutcomeUnknown, ErrorKind::Rejected, cause).with_status(status),
-            )
+/// Format 1 took entries that the client will not send. Any other `error` ends as `otherwise` says.
+fn failure_of(entry: &Entry, error: Error, otherwise: impl FnOnce(Error) -> Ending) -> Ending {
+    let is_clients = matches!(error.kind(), ErrorKind::TooLarge | ErrorKind::InvalidRequest);
+    match admission::check_head(&entry.request) {
+        Err(cause) if is_clients => {
+            let error = error.with_status(StatusCode::BAD_REQUEST);
+            Ending::Failure { heard: Heard::Unsendable, body: cause.into(), error }
         }
-        None | Some(Verdict::Replayed) => match body.bytes(MAX_BODY_BYTES).await {
-            Ok(body) => Ending::Result(Response::from_parts(head, body)),
-            Err(error) if error.kind() == ErrorKind::TooLarge => {
-                let error = if status.is_success() { error } else { error.with_status(status) };
-                failure(Heard::Verdict(Verdict::Completed, status), error)
+        _ => otherwise(error),
+    }
+}
+
+/// Waits for a call that may send the entry. One that the device has slept through is given up, if anything has left.
+async fn unless_slept_through(
+    entry: &Entry,
+    sent: &SentHandle,
+    call: impl Future<Output = Result<Response<Body>, Error>>,
+) -> Result<Response<Body>, Error> {
+    let mut call = pin!(call);
+    tokio::select! {
+        biased;
+        () = sleep_past_expiry(entry) => {}
+        ended = &mut call => return ended,
+    }
+    if sent.get().is_none() {
+        return call.await;
+    }
+    Err(Error::new(Outcome::OutcomeUnknown, ErrorKind::Timeout, "it has expired while the device slept"))
+}
+
+/// Ends if the device sleeps through the entry's expiry. Its timers stand still meanwhile, so on waking they would go on
+/// sending an attempt that had left into a tunnel.
+async fn sleep_past_expiry(entry: &Entry) {
+    let left = time_left(entry);
+    if left != Duration::MAX {
+        let due = after(Instant::now(), left);
+        while Instant::now() + SUSPENSION < due {
+            if time_left(entry).is_zero() {
+                return;
             }
-            Err(error) => failure(Heard::Nothing, error.with_outcome(Outcome::OutcomeUnknown)),
-        },
-        Some(verdict) => {
-            let is_unused = head.extensions.get::<HandleUnused>().is_some();
-            let outcome = if is_unused { Outcome::NotProcessed } else { Outcome::OutcomeUnknown };
-            let body = body.bytes(REFUSAL_BYTES).await.unwrap_or_default();
-            let cause = match verdict {
-                Verdict::Absent => {
-                    "it has expired; it had not run when the edge was asked, but an attempt has left".into()
-                }
-                _ => format!("the edge answered {status}, with the verdict `{}`", verdict.as_str()),
-            };
-            let error = Error::new(outcome, ErrorKind::Rejected, cause).with_status(status);
-            Ending::Failure { heard: Heard::Verdict(verdict, status), body, error }
+            sleep(CLOCK_POLL).await;
         }
     }
-}
-
-fn failure(heard: Heard, error: Error) -> Ending {
-    let body = error.refusal().map(|(_, body)| body.clone()).unwrap_or_default();
-    Ending::Failure { heard, body, error }
+    std::future::pending().await
 }
 
 fn time_left(entry: &Entry) -> Duration {
@@ -268,7 +273,7 @@ fn stored_fate(stage: &Stage) -> Fate {
 }
 
 fn unknown(entry: &Entry, reason: impl ToString) -> Fate {
-    Fate::Unknown { reason: reason.to_string(), handle: handle_of(entry).clone() }
+    Fate::Unknown { reason: reason.to_string(), handle: Some(handle_of(entry).clone()) }
 }
 
 fn stuck(entry: &Entry, cause: Error) -> OutboxError {

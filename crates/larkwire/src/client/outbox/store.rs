@@ -1,28 +1,28 @@
 //! One account's folder: a file for each entry, whose name gives its place in the order.
 //!
 //! A file is written whole under another name, and then renamed, so a kill or a full disk leaves the old entry or the
-//! new. Every change and listing holds the lock on `change.lock`, and a sender holds that on `send.lock` throughout.
+//! new. Every change and listing is made in [`Store::locked`], and a sender holds the lock on `send.lock` throughout.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs::{self, File, Metadata};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use http::Request;
-use nix::errno::Errno;
-use nix::fcntl::{Flock, FlockArg};
 use nix::unistd::{AccessFlags, access};
+use tokio::sync::Mutex;
 
-use super::format::{Entry, Stage, Unreadable, checksum};
+use super::format::{Entry, FileId, Stage, Unreadable, checksum};
+use super::lock::{self, Lock, off_thread};
 use super::{OutboxError, Pending};
 
 /// The most entries of one account.
 pub const MAX_ENTRIES: usize = 10_000;
 
 const ENTRY: &str = ".entry";
-const LOCK_POLL: Duration = Duration::from_millis(2);
 /// A change takes two syncs. One that takes this long is that of a suspended process.
 const CHANGE_PATIENCE: Duration = Duration::from_secs(30);
 /// A sender that has just been dropped may still be finishing a write.
@@ -32,21 +32,56 @@ const TURN_PATIENCE: Duration = Duration::from_secs(1);
 pub(super) struct Store {
     folder: PathBuf,
     account: Option<String>,
+    /// Its calls wait here for the folder's lock, which by itself keeps no order.
+    queue: Mutex<()>,
+}
+
+/// An entry that has been read.
+pub(super) struct Found {
+    pub(super) entry: Entry,
+    /// This is not the file that it was written to, and that one may have been sent since.
+    pub(super) is_copy: bool,
 }
 
 /// The right to send. It is `None` once it has been given up.
-pub(super) type Turn = Option<Flock<File>>;
+pub(super) type Turn = Option<Lock>;
 
 impl Store {
     pub(super) fn new(root: PathBuf, account: Option<&str>) -> Self {
         // An account can be any text, and some file systems ignore case.
         let name =
             account.map_or("no-account".into(), |account| checksum(&[account.as_bytes()])[..32].to_owned());
-        Self { folder: root.join(name), account: account.map(Into::into) }
+        Self { folder: root.join(name), account: account.map(Into::into), queue: Mutex::default() }
+    }
+
+    /// The work is handed to a thread only together with the lock. So if the future is dropped, the work either never
+    /// begins, or ends before that of any later call.
+    pub(super) async fn locked<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&Self) -> Result<T, OutboxError> + Send + 'static,
+    ) -> Result<T, OutboxError> {
+        let place = self.queue.lock().await;
+        let stopped = || {
+            io::Error::new(io::ErrorKind::WouldBlock, "another process has stopped in the middle of a change")
+        };
+        let lock = lock::take(self.lock_path("change"), CHANGE_PATIENCE).await;
+        let lock = lock.and_then(|lock| lock.ok_or_else(stopped)).map_err(at(&self.folder))?;
+        let store = self.clone();
+        let done = off_thread(move || {
+            let _lock = lock;
+            work(&store)
+        })
+        .await;
+        drop(place);
+        done
+    }
+
+    pub(super) async fn take_turn(&self) -> Result<Turn, OutboxError> {
+        let lock = lock::take(self.lock_path("send"), TURN_PATIENCE).await.map_err(at(&self.folder))?;
+        lock.map(Some).ok_or_else(|| OutboxError::Busy(self.folder.clone()))
     }
 
     pub(super) fn add(&self, request: Request<Bytes>) -> Result<String, OutboxError> {
-        let _change = self.lock_for_change()?;
         let ids = self.ids()?;
         if ids.len() >= MAX_ENTRIES {
             return Err(OutboxError::Full);
@@ -57,20 +92,17 @@ impl Store {
         let place = ids.last().and_then(|last| place_of(last)).map_or(1, |last| last + 1);
         // Places are used again once the outbox is empty, and IDs never are.
         let id = format!("{place:012}-{:016x}", rand::random::<u64>());
-        let entry = Entry { id: id.clone(), account: self.account.clone(), stage: Stage::Unsent, request };
+        let entry = Entry {
+            id: id.clone(),
+            account: self.account.clone(),
+            names_account: true,
+            file: None,
+            stage: Stage::Unsent,
+            request,
+        };
         // The caller is told that it is not stored, so it must not be sent.
-        self.write(&entry).inspect_err(|_| _ = fs::remove_file(self.path(&id)))?;
+        self.write(entry).inspect_err(|_| _ = fs::remove_file(self.path(&id)))?;
         Ok(id)
-    }
-
-    pub(super) fn take_turn(&self) -> Result<Turn, OutboxError> {
-        let lock = self.lock("send.lock", TURN_PATIENCE)?;
-        lock.map(Some).ok_or_else(|| OutboxError::Busy(self.folder.clone()))
-    }
-
-    pub(super) fn list(&self) -> Result<Vec<String>, OutboxError> {
-        let _change = self.lock_for_change()?;
-        self.ids()
     }
 
     /// With none left it ends the turn, so an entry that was added while the sender seemed busy is never left behind.
@@ -78,7 +110,6 @@ impl Store {
         if turn.is_none() {
             return Ok(Vec::new());
         }
-        let _change = self.lock_for_change()?;
         // The last sender may have died between a rename and its sync. A handle must be durable before it is sent.
         sync(&self.folder)?;
         let ids = self.ids()?;
@@ -89,52 +120,55 @@ impl Store {
     }
 
     /// Gives `None` if it has been removed.
-    pub(super) fn read(&self, id: &str) -> Result<Option<Result<Entry, Unreadable>>, OutboxError> {
+    pub(super) fn read(&self, id: &str) -> Result<Option<Result<Found, Unreadable>>, OutboxError> {
         let path = self.path(id);
-        let file = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            file => file.map_err(at(&path))?,
+        let read = || {
+            let mut file = File::open(&path)?;
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes)?;
+            io::Result::Ok((bytes, FileId::of(&file.metadata()?)))
         };
-        let entry = Entry::decode(file.into()).and_then(|entry| {
+        let (bytes, file) = match read() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            read => read.map_err(at(&path))?,
+        };
+        Ok(Some(Entry::decode(bytes.into()).and_then(|entry| {
             if entry.id != id || entry.account != self.account {
                 return Err(Unreadable::Damaged("it is a copy of another entry".into()));
             }
-            Ok(entry)
-        });
-        Ok(Some(entry))
+            Ok(Found { is_copy: entry.file.is_some_and(|own| !own.is_same_file(file)), entry })
+        })))
     }
 
-    pub(super) fn look(&self, id: &str) -> Result<Option<Pending>, OutboxError> {
-        Ok(self.read(id)?.map(|entry| Pending::of(id, entry.as_ref().ok())))
+    /// An entry whose file cannot be read is still an entry.
+    pub(super) fn look(&self, id: &str) -> Option<Pending> {
+        let found = self.read(id).transpose()?;
+        Some(Pending::of(id, found.ok().and_then(Result::ok)))
     }
 
     /// Returns whether the entry was still there.
-    pub(super) fn replace(&self, entry: &Entry) -> Result<bool, OutboxError> {
-        let _change = self.lock_for_change()?;
+    pub(super) fn replace(&self, entry: Entry) -> Result<bool, OutboxError> {
         let path = self.path(&entry.id);
         if !path.try_exists().map_err(at(&path))? {
             return Ok(false);
         }
-        self.write(entry).map(|()| true)
+        supersede(&path, || self.write(entry)).map(|()| true)
     }
 
     pub(super) fn withdraw(&self, id: &str) -> Result<Option<Pending>, OutboxError> {
         if place_of(id).is_none() {
             return Ok(None);
         }
-        let _change = self.lock_for_change()?;
-        let entry = self.look(id)?;
-        self.unlist(id, |path| fs::remove_file(path))?;
+        let entry = self.look(id);
+        supersede(&self.path(id), || self.delete(id))?;
         Ok(entry)
     }
 
     pub(super) fn delete(&self, id: &str) -> Result<(), OutboxError> {
-        let _change = self.lock_for_change()?;
         self.unlist(id, |path| fs::remove_file(path))
     }
 
     pub(super) fn set_aside(&self, id: &str) -> Result<(), OutboxError> {
-        let _change = self.lock_for_change()?;
         self.unlist(id, |path| fs::rename(path, path.with_extension("damaged")))
     }
 
@@ -150,21 +184,23 @@ impl Store {
         }
     }
 
-    fn write(&self, entry: &Entry) -> Result<(), OutboxError> {
+    fn write(&self, mut entry: Entry) -> Result<(), OutboxError> {
         let draft = self.folder.join("draft");
-        let write = || {
+        let path = self.path(&entry.id);
+        let mut write = || {
             let mut file =
                 File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+            entry.file = Some(FileId::of(&file.metadata()?));
             file.write_all(entry.encode_head().as_bytes())?;
             file.write_all(entry.request.body())?;
             file.sync_all()?;
-            fs::rename(&draft, self.path(&entry.id))
+            fs::rename(&draft, &path)
         };
         write().inspect_err(|_| _ = fs::remove_file(&draft)).map_err(at(&self.folder))?;
         sync(&self.folder)
     }
 
-    fn ids(&self) -> Result<Vec<String>, OutboxError> {
+    pub(super) fn ids(&self) -> Result<Vec<String>, OutboxError> {
         let mut ids = Vec::new();
         for file in fs::read_dir(&self.folder).map_err(at(&self.folder))? {
             let name = file.map_err(at(&self.folder))?.file_name();
@@ -182,28 +218,30 @@ impl Store {
         folder.ancestors().skip(1).take_while(is_ours).try_for_each(sync)
     }
 
-    fn lock_for_change(&self) -> Result<Flock<File>, OutboxError> {
-        let held = || {
-            io::Error::new(io::ErrorKind::WouldBlock, "another process has stopped in the middle of a change")
-        };
-        self.lock("change.lock", CHANGE_PATIENCE)?.ok_or_else(|| at(&self.folder)(held()))
+    fn lock_path(&self, name: &str) -> PathBuf {
+        self.folder.join(format!("{name}.lock"))
+    }
+}
+
+impl FileId {
+    fn of(file: &Metadata) -> Self {
+        let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+        Self { inode: file.ino(), born_ns: born.and_then(|born| born.as_nanos().try_into().ok()) }
     }
 
-    fn lock(&self, name: &str, patience: Duration) -> Result<Option<Flock<File>>, OutboxError> {
-        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder).map_err(at(&self.folder))?;
-        let path = self.folder.join(name);
-        let mut file =
-            File::options().append(true).create(true).mode(0o600).open(&path).map_err(at(&path))?;
-        for _ in 0..patience.as_millis() / LOCK_POLL.as_millis() {
-            file = match Flock::lock(file, FlockArg::LockExclusiveNonblock) {
-                Ok(lock) => return Ok(Some(lock)),
-                Err((file, Errno::EWOULDBLOCK | Errno::EINTR)) => file,
-                Err((_, errno)) => return Err(at(&path)(errno.into())),
-            };
-            std::thread::sleep(LOCK_POLL);
-        }
-        Ok(None)
+    /// An update of the system may begin or cease to tell the time of birth.
+    fn is_same_file(self, other: Self) -> bool {
+        self.inode == other.inode && self.born_ns.zip(other.born_ns).is_none_or(|(one, other)| one == other)
     }
+}
+
+/// Makes a change that takes its name from the file at `path`. A backup of hard links holds that very file, and it would
+/// not pass for a copy, so it is emptied.
+fn supersede(path: &Path, change: impl FnOnce() -> Result<(), OutboxError>) -> Result<(), OutboxError> {
+    let has_links = fs::metadata(path).is_ok_and(|file| file.nlink() > 1);
+    let linked = has_links.then(|| File::options().write(true).open(path)).transpose().map_err(at(path))?;
+    change()?;
+    linked.map_or(Ok(()), |file| file.set_len(0).and_then(|()| file.sync_all()).map_err(at(path)))
 }
 
 /// `None` for what is no ID, such as a path.

@@ -2,16 +2,19 @@ use std::fs;
 use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
-use http::{HeaderMap, HeaderValue, Request, StatusCode};
+use http::{HeaderMap, HeaderValue, Request, Response, StatusCode};
+use http_body_util::{BodyExt, Full};
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use super::format::{Entry, Latin1, Stage, Unreadable, checksum};
-use super::rules::{Call, Heard, Next};
-use super::{Expires, Fate, MAX_ENTRIES, Outbox, OutboxError};
-use crate::Client;
-use crate::client::NoIndexing;
+use super::ending::Ending;
+use super::format::{Entry, FileId, Latin1, Stage, Unreadable, checksum};
+use super::rules::{Call, Heard, Next, Plan, plan};
+use super::{Expires, Fate, MAX_ENTRIES, MAX_HEAD_BYTES, Outbox, OutboxError};
+use crate::client::prepared::Prepared;
+use crate::client::{NoIndexing, Streaming};
 use crate::payment::{Handle, Verdict};
+use crate::{Body, Client};
 
 fn file_of(entry: &Entry) -> Vec<u8> {
     [entry.encode_head().as_bytes(), entry.request.body()].concat()
@@ -49,7 +52,7 @@ proptest! {
         let expires = UNIX_EPOCH + Duration::from_millis(expires_ms.into());
         let request = values.iter().fold(post(), |request, value| request.header("x-note", &value[..]));
         let request = request.extension(Expires(expires)).extension(NoIndexing).body(Bytes::from(body)).unwrap();
-        let entry = Entry { id: "7".into(), account, stage, request };
+        let entry = Entry { id: "7".into(), account, names_account: true, file: Some(FileId { inode: 7, born_ns: None }), stage, request };
         let mut file = file_of(&entry);
         let read = Entry::decode(file.clone().into()).unwrap();
         prop_assert_eq!(file_of(&read), &file[..]);
@@ -90,6 +93,12 @@ async fn no_credential_reaches_the_disk_and_what_could_never_be_sent_is_refused(
         post().header("content-length", 9),
         post().header("larkwire-secret", "hush"),
         post().method("GET"),
+        post().extension(Prepared::resumed(Handle::new(None))),
+        post().extension(client().latest("position")),
+        post().extension(Streaming),
+        post().header("idempotency-key", "one").header("idempotency-key", "another"),
+        post().header("x-signature", "a".repeat(MAX_HEAD_BYTES)),
+        post().uri(format!("https://api.test/{}", "a".repeat(MAX_HEAD_BYTES))),
         post().uri("https://api.test/?a=b&access_token=hush"),
         post().uri("https://ann:hush@api.test/"),
         post().uri("http://api.test/"),
@@ -117,7 +126,7 @@ async fn a_damaged_or_copied_entry_is_set_aside_and_one_of_a_later_format_stays(
     }
     fs::write(outbox.0.path(&ids[0]), "").unwrap();
     fs::copy(outbox.0.path(&ids[2]), outbox.0.path(&ids[1])).unwrap();
-    let later = "larkwire-outbox 2\nwho knows";
+    let later = "larkwire-outbox 3\nwho knows";
     fs::write(outbox.0.path(&ids[3]), format!("{}\n{later}", checksum(&[later.as_bytes()]))).unwrap();
 
     let mut sender = outbox.send(&client(), HeaderMap::new()).await.unwrap();
@@ -126,7 +135,7 @@ async fn a_damaged_or_copied_entry_is_set_aside_and_one_of_a_later_format_stays(
     }
     assert!(matches!(sender.next().await.unwrap().unwrap().fate, Fate::Expired));
     for _ in 0..2 {
-        assert!(matches!(sender.next().await, Err(OutboxError::TooNew { format: 2, .. })));
+        assert!(matches!(sender.next().await, Err(OutboxError::TooNew { format: 3, .. })));
     }
     assert!(outbox.remove(&ids[3]).await.unwrap().unwrap().may_have_run);
     assert_eq!(sender.next().await.unwrap().unwrap().id, ids[4]);
@@ -161,4 +170,137 @@ async fn a_full_outbox_refuses_another_entry() {
     }
     assert!(outbox.enqueue(expired()).await.unwrap().starts_with("000000010000-"));
     assert!(matches!(outbox.enqueue(expired()).await, Err(OutboxError::Full)));
+}
+
+/// One call is held up by the folder's lock, and another is cancelled after each number of its steps.
+#[tokio::test]
+async fn a_cancelled_entry_is_listed_or_is_never_stored() {
+    for steps in 0..12 {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Outbox::new(folder.path(), None);
+        let (has_begun, begun) = tokio::sync::oneshot::channel();
+        let (release, released) = std::sync::mpsc::channel::<()>();
+        let slow = open();
+        let hold = move |_: &_| Ok((has_begun.send(()), released.recv()));
+        let slow = tokio::spawn(async move { slow.0.locked(hold).await.map(drop) });
+        begun.await.unwrap();
+
+        let outbox = open();
+        let mut storing = Box::pin(outbox.enqueue(expired()));
+        let mut release = Some(release);
+        for step in 0..steps {
+            if futures_util::poll!(&mut storing).is_ready() {
+                break;
+            }
+            if step == 4 {
+                release = None;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        drop((storing, release));
+        slow.await.unwrap().unwrap();
+        let listed = open().pending().await.unwrap().len();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert_eq!(open().pending().await.unwrap().len(), listed, "after {steps} steps");
+    }
+}
+
+#[tokio::test]
+async fn entries_that_are_added_at_once_keep_the_order_of_their_calls() {
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = Outbox::new(folder.path(), None);
+    let ids = futures_util::future::try_join_all((0..20).map(|_| outbox.enqueue(expired()))).await.unwrap();
+    assert!(ids.is_sorted(), "{ids:?}");
+}
+
+#[tokio::test]
+async fn a_restored_entry_is_never_sent_and_a_moved_one_is() {
+    let folder = tempfile::tempdir().unwrap();
+    let [first, moved, backup] = ["first", "moved", "backup"].map(|name| folder.path().join(name));
+    let id = Outbox::new(&first, None).enqueue(expired()).await.unwrap();
+    fs::rename(first, &moved).unwrap();
+    let outbox = Outbox::new(moved, None);
+    let path = outbox.0.path(&id);
+    let fate = async || {
+        let mut sender = outbox.send(&client(), HeaderMap::new()).await.unwrap();
+        let report = sender.next().await.unwrap().unwrap();
+        assert!(sender.next().await.unwrap().is_none());
+        report.fate
+    };
+    let copy = fs::read(&path).unwrap();
+    fs::hard_link(&path, &backup).unwrap();
+    assert!(!outbox.pending().await.unwrap()[0].may_have_run);
+    assert!(matches!(fate().await, Fate::Expired));
+
+    fs::write(&path, copy).unwrap();
+    assert!(outbox.pending().await.unwrap()[0].may_have_run);
+    assert!(matches!(fate().await, Fate::Unknown { handle: None, .. }));
+    fs::rename(backup, path).unwrap();
+    assert!(matches!(fate().await, Fate::Damaged { .. }));
+}
+
+#[test]
+fn a_copy_with_a_handle_is_only_asked_about() {
+    let stamp = "0000000000000abc.1800000000".parse().unwrap();
+    assert_eq!(plan(&Stage::Sent(Handle::new(Some(stamp))), true, false), Plan::Call(Call::Ask));
+}
+
+#[tokio::test]
+async fn an_entry_whose_file_gives_an_error_stays_until_it_is_removed() {
+    let folder = tempfile::tempdir().unwrap();
+    let outbox = Outbox::new(folder.path(), None);
+    let ids = [outbox.enqueue(expired()).await.unwrap(), outbox.enqueue(expired()).await.unwrap()];
+    let path = outbox.0.path(&ids[0]);
+    fs::remove_file(&path).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+
+    let mut sender = outbox.send(&client(), HeaderMap::new()).await.unwrap();
+    assert!(sender.next().await.unwrap_err().to_string().contains(&ids[0]));
+    assert_eq!(outbox.pending().await.unwrap().len(), 2);
+    assert!(outbox.remove(&ids[0]).await.unwrap().unwrap().may_have_run);
+    assert_eq!(sender.next().await.unwrap().unwrap().id, ids[1]);
+}
+
+#[test]
+fn a_refusal_that_may_be_about_a_token_or_a_route_ends_no_entry() {
+    for status in [301, 308, 401, 403, 404, 405, 419, 429, 501] {
+        let heard = Heard::Verdict(Verdict::Invalid, StatusCode::from_u16(status).unwrap());
+        assert_eq!(Call::First.judge(heard, true), Next::StartAfresh, "{status}");
+        assert_eq!(Call::Resume.judge(heard, false), Next::Keep, "{status}");
+    }
+}
+
+#[tokio::test]
+async fn a_result_has_its_grpc_status_and_one_for_a_stale_token_is_none() {
+    let grpc = |code: u16| {
+        let trailers = HeaderMap::from_iter([("grpc-status".parse().unwrap(), code.into())]);
+        Response::new(Body::new(Full::new(Bytes::from("reply")).with_trailers(async { Some(Ok(trailers)) })))
+    };
+    let declined = Ending::of_response(grpc(9), Call::First).await;
+    assert!(matches!(declined, Ending::Result(result) if result.headers()["grpc-status"] == "9"));
+    for stale in [grpc(16), Response::builder().status(401).body(Body::empty()).unwrap()] {
+        let Ending::Failure { heard, error, .. } = Ending::of_response(stale, Call::First).await else {
+            panic!("it is taken for a result")
+        };
+        assert_eq!(error.status(), Some(StatusCode::UNAUTHORIZED));
+        assert_eq!(Call::First.judge(heard, error.outcome() == crate::Outcome::NotProcessed), Next::Keep);
+    }
+}
+
+#[cfg(feature = "server")]
+#[tokio::test]
+async fn no_attempt_leaves_after_its_time_by_the_devices_clock() {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (root, key) = (identity.cert.pem(), identity.signing_key.serialize_pem());
+    let tls = crate::tls::ServerTls::from_pem(root.as_bytes(), key.as_bytes()).unwrap();
+    let service = tower::service_fn(async |_: Request<Body>| Response::builder().body(Body::empty()));
+    let server = crate::Server::builder(tls).workers(1).bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let server = server.serve(service).unwrap();
+    let client = Client::builder().root_pem(root).build().unwrap();
+    let send = async |time| {
+        let request = Request::post(format!("https://{}/", server.local_addr()));
+        client.send(request.extension(crate::client::call::LeaveBefore(time)).body(()).unwrap()).await
+    };
+    assert!(send(std::time::SystemTime::now() + Duration::from_secs(3600)).await.is_ok());
+    assert_eq!(send(UNIX_EPOCH).await.unwrap_err().outcome(), crate::Outcome::NotProcessed);
 }

@@ -93,7 +93,8 @@ impl Driver {
         ControlFlow::Continue(())
     }
 
-    /// What has arrived on the old stream comes before the new one's head, since a backend may not send it again.
+    /// What has arrived on the old stream comes before the new one's head, since a backend may not send it again. A
+    /// request that is due comes before both, and so replaces one that is no longer wanted.
     async fn news(&mut self) -> News {
         let Self { follower, stream, opening, .. } = self;
         let due = async {

@@ -2,6 +2,9 @@
 //!
 //! It reads one stream, and asks for the next when that one ends or the client leaves its link. The old stream is read
 //! until the new one's head has come.
+//!
+//! A new stream must begin at the subscription's place or before it. One that is asked for with no ID begins at whatever
+//! is latest when it arrives, so it is asked for again if the old stream brings an ID first.
 
 use std::time::{Duration, Instant};
 
@@ -9,9 +12,10 @@ use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
 use super::Event;
-use super::parser::{Item, Parser, TooLong};
+use super::parser::{Block, Item, Parser, TooLong};
 use super::repeats::Repeats;
 use crate::client::backoff::{doubled, jittered_by};
+use crate::safeguard::Safeguard;
 
 /// The mean pause between fruitless streams doubles from the first of these to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -29,6 +33,8 @@ pub(super) struct Follower {
     next: Next,
     /// When the latest stream was asked for.
     asked_at: Instant,
+    /// The ID after which it was asked to begin.
+    asked_after: String,
     /// How many have been asked for since one lasted or brought a new ID.
     fruitless: u32,
     random: SmallRng,
@@ -71,6 +77,7 @@ impl Follower {
             stream: None,
             next: Next::Due(now),
             asked_at: now,
+            asked_after: String::new(),
             fruitless: 0,
             random: SmallRng::seed_from_u64(seed),
         }
@@ -84,11 +91,12 @@ impl Follower {
         }
     }
 
-    /// Gives the ID after which the next stream must begin.
+    /// Gives the ID after which the next stream must begin. A request that is still open is no longer wanted.
     pub(super) fn ask(&mut self, now: Instant) -> &str {
         debug_assert!(matches!(self.next, Next::Due(_)), "one stream is asked for at a time");
         self.next = Next::Asked;
         self.asked_at = now;
+        self.asked_after.clone_from(&self.last_id);
         self.repeats.on_asked();
         &self.last_id
     }
@@ -142,12 +150,20 @@ impl Follower {
         while let Some(item) = parser.read(input)? {
             match item {
                 Item::Retry(retry) => self.retry = Some(retry.clamp(STATED_PAUSES[0], STATED_PAUSES[1])),
+                // A stream may begin by naming the place that it was asked for, which the old one may have passed.
+                Item::Block(Block { id: Some(id), data: None, .. })
+                    if !id.is_empty() && id == self.asked_after => {}
                 Item::Block(block) if self.repeats.admit(&block) => {
                     if let Some(id) = block.id {
                         if !id.is_empty() && id != self.last_id {
                             self.fruitless = 0;
                         }
                         self.last_id = id;
+                    }
+                    let begins_later = self.asked_after.is_empty() && !self.last_id.is_empty();
+                    if self.next == Next::Asked && begins_later && Safeguard::OnePlace.holds() {
+                        self.repeats.on_not_opened();
+                        self.next = Next::Due(self.asked_at);
                     }
                     if let Some(data) = block.data {
                         let event = if block.kind.is_empty() { "message".to_owned() } else { block.kind };
@@ -165,7 +181,7 @@ impl Follower {
         let pause = match (ending, self.retry) {
             (Ending::Left, _) if count == 0 => Duration::ZERO,
             (Ending::Finished, Some(retry)) => retry,
-            (Ending::Broken, Some(retry)) => retry.max(self.backoff(count)),
+            (Ending::Finished, None) => self.backoff(0),
             _ => self.backoff(count),
         };
         self.next = Next::Due(now + pause);

@@ -152,6 +152,7 @@ fn what_the_old_stream_gives_during_a_move_is_not_given_again_although_its_data_
 #[test]
 fn an_old_stream_waits_once_it_is_further_ahead_than_can_be_remembered() {
     let mut run = Run::opened();
+    run.read("id: start\n\n");
     run.follower.on_left(run.now);
     run.ask();
     run.read(&String::from_iter((0..MEMORY).map(|id| format!("id: {id}\ndata\n\n"))));
@@ -161,18 +162,18 @@ fn an_old_stream_waits_once_it_is_further_ahead_than_can_be_remembered() {
 }
 
 #[test]
-fn a_backends_retry_delays_a_reopening_but_not_a_move() {
+fn a_backends_retry_delays_a_reopening_but_not_after_a_break_or_a_move() {
     let mut run = Run::opened();
     run.read("retry: 7000\n");
     assert_eq!(run.reopen(Ending::Finished).0, Duration::from_secs(7));
-    assert_eq!(run.reopen(Ending::Broken).0, Duration::from_secs(7));
+    assert!(run.reopen(Ending::Broken).0 < Duration::from_secs(1));
     run.now += Duration::from_secs(5);
     assert_eq!(run.reopen(Ending::Left).0, Duration::ZERO);
 }
 
 #[test]
 fn streams_that_bring_nothing_are_asked_for_ever_less_often() {
-    for ending in [Ending::Finished, Ending::Broken, Ending::Left] {
+    for ending in [Ending::Broken, Ending::Left] {
         let mut run = Run::opened();
         let pauses = Vec::from_iter((0..50).map(|_| run.reopen(ending).0.as_millis()));
         assert!(
@@ -183,6 +184,27 @@ fn streams_that_bring_nothing_are_asked_for_ever_less_often() {
         assert!(run.reopen(ending).0.as_millis() < 320);
         let pauses = (0..5).map(|_| (run.read("id: 1\n\n"), run.reopen(ending).0).1);
         assert!(pauses.max().unwrap().as_secs() >= 3, "the same place is no news");
+    }
+}
+
+#[test]
+fn a_backend_that_ends_each_stream_is_asked_again_in_a_quarter_of_a_second() {
+    let mut run = Run::opened();
+    assert!((0..50).all(|_| (180..320).contains(&run.reopen(Ending::Finished).0.as_millis())));
+}
+
+#[test]
+fn a_stream_that_was_asked_for_with_no_place_is_asked_for_again_once_there_is_one() {
+    for first in ["id: 4\n\n", "id: 4\ndata: a\n\n"] {
+        let mut run = Run::opened();
+        run.follower.on_left(run.now);
+        assert_eq!(run.ask().1, "");
+        run.read(first);
+        assert_eq!(run.ask(), (Duration::ZERO, "4".into()));
+        assert_eq!(run.read("id: 5\ndata: b\n\n"), ["5=b"]);
+        assert_eq!(run.follower.poll_timeout(), None);
+        run.follower.on_opened();
+        assert_eq!(run.read("id: 4\n\nid: 5\ndata: b\n\ndata: note\n\n"), ["5=note"]);
     }
 }
 

@@ -40,6 +40,8 @@ pub(super) async fn subscribe(app: App) {
         })
         .collect();
 
+    let begins_now = one_in(2);
+
     // Each stream is a call of its own, which the fresh headers name.
     let (asks, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<HeaderMap>>();
     let mut request = Request::get(url("/offers")).body(()).expect("the request is valid");
@@ -52,32 +54,35 @@ pub(super) async fn subscribe(app: App) {
     let give_headers = async {
         while let Some(reply) = asked.recv().await {
             let offers = offers.clone();
-            let serve = move |visit| std::future::ready(serve(&visit, &offers));
+            let serve = move |visit| serve(visit, offers.clone(), begins_now);
             let call = Call::new(&app, &subject, Request::get(url("/offers")), Bytes::new(), serve);
             if !(one_in(10) && is_stormy()) {
                 _ = reply.send(call.request.headers().clone());
             }
         }
     };
-    tokio::join!(read(&subject, app.client.subscribe(request), &offers), give_headers);
+    tokio::join!(read(&subject, app.client.subscribe(request), &offers, begins_now), give_headers);
 }
 
-async fn read(subject: &str, mut subscription: Subscription, offers: &[Offer]) {
+async fn read(subject: &str, mut subscription: Subscription, offers: &[Offer], mut may_skip: bool) {
     let mut given = 0;
-    let mut has_had_note = false;
+    let mut last_note = None;
     while let Some(event) = subscription.next().await {
         let event = event.unwrap_or_else(|error| story::fail(subject, format_args!("it has ended: {error}")));
         note!(subject, "the app gets {} with the ID {:?}", event.event, event.id);
         if event.event == "note" {
-            has_had_note |= event.data == given.to_string();
+            last_note = Some(event.data);
             continue;
         }
+        if std::mem::take(&mut may_skip) {
+            given = event.id.parse().expect("an offer's ID is a number");
+        }
+        let has_had_note = last_note.take() == Some(given.to_string());
         let is_next =
             event.id == given.to_string() && offers.get(given).is_some_and(|it| it.data == event.data);
         check!(subject, is_next, "the app has got offer {:?} in place of {given}", event.id);
         check!(subject, has_had_note || !offers[given].has_note, "the note before offer {given} was dropped");
         given += 1;
-        has_had_note = false;
         if one_in(20) && is_stormy() {
             sleep(spell(10_000)).await;
         }
@@ -85,21 +90,36 @@ async fn read(subject: &str, mut subscription: Subscription, offers: &[Offer]) {
             subscription.max_silence().set(Duration::from_secs(pick(&[3, 60])));
         }
     }
-    check!(subject, given == offers.len(), "it has ended after {given} offers of {}", offers.len());
+    check!(
+        subject,
+        given == offers.len() || may_skip,
+        "it has ended after {given} offers of {}",
+        offers.len()
+    );
     story::count("subscription ends with all of its offers");
 }
 
 /// Some streams begin too early, and some end early, in the middle of an event.
-fn serve(visit: &Visit, offers: &[Offer]) -> Response<Body> {
+///
+/// If the mailbox `begins_now`, a stream with no ID is slow to open, and names the latest offer as its place.
+async fn serve(visit: Visit, offers: Rc<[Offer]>, begins_now: bool) -> Response<Body> {
+    let visit = &visit;
     visit.call.run();
-    let next = number(&visit.headers, "last-event-id").map_or(0, |last| last + 1);
+    let mut next = number(&visit.headers, "last-event-id").map_or(0, |last| last + 1);
+    let mut place = None;
+    if begins_now && !visit.headers.contains_key("last-event-id") {
+        sleep(draw::up_to(4000)).await;
+        next = offers.iter().take_while(|offer| offer.at <= kernel::elapsed()).count();
+        place = Some(next.checked_sub(1).map_or("none".into(), |latest| latest.to_string()));
+    }
     if next == offers.len() {
         return visit.answer(Response::builder().status(204), Bytes::new());
     }
-    let first = if one_in(5) { below(next + 1) } else { next };
+    let first = if !begins_now && one_in(5) { below(next + 1) } else { next };
     let end = pick(&["\n", "\r\n", "\r"]);
     let mut pieces =
         vec![(Duration::ZERO, Bytes::from(pick(&["", "\u{feff}", "retry: 700\n", ": hello\n"])))];
+    pieces.extend(place.map(|id| (Duration::ZERO, format!("id: {id}{end}{end}").into())));
     for (id, Offer { at, data, has_note }) in offers.iter().enumerate().skip(first) {
         let note = if *has_note { format!("event: note{end}data: {id}{end}{end}") } else { String::new() };
         let mut text = Bytes::from(format!("{note}id: {id}{end}event: offer{end}data: {data}{end}{end}"));

@@ -1,9 +1,10 @@
 //! Payments that an app leaves to its outbox, which is a real folder and outlives the app.
 
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::rc::Rc;
 use std::time::{Duration, SystemTime};
+use std::{fs, io};
 
 use bytes::Bytes;
 use futures_util::FutureExt;
@@ -123,14 +124,33 @@ async fn send(app: &App) -> Result<(), OutboxError> {
     let headers =
         HeaderMap::from_iter([(AUTHORIZATION, token), (HeaderName::from_static(PASS), pass.into())]);
     records().passes.borrow_mut().push((login, kernel::elapsed()));
-    let mut sender = outbox_of(app.phone, &app.phone.user).send(&app.client, headers).await?;
+    let backup = records().folder.join(format!("backup-{pass}"));
+    let has_backup = one_in(4) && copy(&records().folder.join(app.phone.index.to_string()), &backup).is_ok();
+    let mut sender = outbox_of(app.phone, &app.phone.user).send(&app.client, headers.clone()).await?;
     while let Some(report) = sender.next().await? {
         check_report(report);
         if one_in(5) && is_stormy() {
             sleep(spell(3000)).await;
         }
     }
+    if has_backup {
+        // The till sees to it that nothing runs again.
+        let mut restored = Outbox::new(backup, Some(&app.phone.user)).send(&app.client, headers).await?;
+        while restored.next().await?.is_some() {
+            story::count("a restored outbox reports an entry");
+        }
+    }
     Ok(())
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    if from.is_file() {
+        return fs::write(to, fs::read(from)?);
+    }
+    fs::create_dir_all(to)?;
+    let mut names = fs::read_dir(from)?.map(|file| Ok(file?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    names.sort();
+    names.iter().try_for_each(|name| copy(&from.join(name), &to.join(name)))
 }
 
 fn check_report(Report { id, request, fate, .. }: Report) {
