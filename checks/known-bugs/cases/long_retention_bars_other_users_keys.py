@@ -8,7 +8,7 @@ import json
 
 from rig import CONTROL, Edge, ledger, main, run, stored_by, till, wait_until
 
-ROUTE = '[[route]]\nhost = "users.test"\nuser = { jwks = "keys.json" }\nrefused_statuses = []'
+ROUTE = '[[route]]\nhost = "users.test"\nuser = { jwks = "keys.json", any_audience = true }\nrefused_statuses = []'
 
 
 def shows():

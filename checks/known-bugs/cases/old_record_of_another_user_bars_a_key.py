@@ -10,7 +10,10 @@ from rig import CONTROL, Edge, ledger, main, stored_by, till
 def shows():
     _, other = stored_by("0.3.0" if CONTROL else "0.2.0")
     ledger("migrate", "--per-user", "users.test=sub")
-    edge = Edge(till(), '[[route]]\nhost = "users.test"\nuser = { jwks = "keys.json" }\nrefused_statuses = []')
+    edge = Edge(
+        till(),
+        '[[route]]\nhost = "users.test"\nuser = { jwks = "keys.json", any_audience = true }\nrefused_statuses = []',
+    )
     print((answer := edge.pay("order-number-of-third_party", login=other, host="users.test")).text)
     return answer.status != 201
 

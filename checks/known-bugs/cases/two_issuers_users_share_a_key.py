@@ -27,7 +27,7 @@ def shows():
     (FOLDER / "keys.json").write_text(json.dumps({"keys": [{"kty": "RSA", "n": encoded(modulus), "e": "AQAB"}]}))
     rider, driver = login(iss="riders", sub="17"), login(iss="drivers", sub="18" if CONTROL else "17")
     ledger("init", "--per-user", "localhost=sub")
-    edge = Edge(till(), '[[route]]\nuser = { jwks = "keys.json" }')
+    edge = Edge(till(), '[[route]]\nuser = { jwks = "keys.json", any_audience = true }')
     need((fare := edge.pay("1", login=rider, path="/riders/pay")).status == 201, fare.text)
     print("the driver:", (payout := edge.pay("1", login=driver, path="/drivers/payout")).text)
     return payout.status != 201

@@ -163,7 +163,7 @@ pub(crate) fn admit(
 /// Refuses a request unless all of `gates` take its method, and each that a backend may run in its place.
 pub(crate) fn check_method(gates: &[Gate], head: &Head) -> Result<(), Refusal> {
     for allowed in gates.iter().filter_map(|gate| gate.methods.as_ref()) {
-        let is_allowed = |name: Cow<'_, str>| allowed.has(name.to_ascii_uppercase().as_bytes());
+        let is_allowed = |name: Cow<'_, str>| allowed.has_override(&name);
         let overrides_are_allowed = !head.overrides_method() || head.method_overrides().all(is_allowed);
         if !allowed.has(head.method.as_str().as_bytes()) || !overrides_are_allowed {
             return Err(Refusal::WRONG_METHOD);

@@ -2,7 +2,8 @@
 //! path can name a file outside it.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -16,8 +17,11 @@ const MOST_FILES: usize = 100_000;
 const MOST_DEPTH: usize = 32;
 
 /// By each file's path below it, which begins with a slash.
-#[derive(Default)]
 pub(crate) struct Folder {
+    /// With no symbolic link.
+    root: PathBuf,
+    /// When the edge began to serve these contents, near enough. A file's own date may be older, or never change.
+    pub(crate) read_at: SystemTime,
     files: HashMap<Vec<u8>, File>,
     bytes: usize,
 }
@@ -27,13 +31,25 @@ pub(crate) struct File {
     pub(crate) media_type: &'static str,
     /// It depends on the content alone, so all edges agree on it.
     pub(crate) etag: Bytes,
+    /// With no symbolic link.
+    place: PathBuf,
 }
 
 impl Folder {
     pub(crate) fn load(path: &Path) -> io::Result<Self> {
-        let mut folder = Self::default();
+        let root = fs::canonicalize(path)?;
+        let mut folder = Self { root, read_at: SystemTime::now(), files: HashMap::new(), bytes: 0 };
         folder.add(path, &[], 0)?;
         Ok(folder)
+    }
+
+    pub(crate) fn root(&self) -> &Path {
+        &self.root
+    }
+
+    /// The paths below it of those files that really lie in `other`.
+    pub(crate) fn names_of_files_in(&self, other: &Path) -> impl Iterator<Item = &[u8]> {
+        self.files.iter().filter(move |(_, file)| file.place.starts_with(other)).map(|(name, _)| &name[..])
     }
 
     /// `path` has its escapes. A folder stands for its `index.html`.
@@ -74,8 +90,11 @@ impl Folder {
                     *digest(&SHA256, &content).as_ref().first_chunk().expect("it has 32"),
                 );
                 let etag = format!("\"{hash:032x}\"").into();
-                self.files
-                    .insert(below, File { content: content.into(), media_type: media_type(&name), etag });
+                let place = fs::canonicalize(&path).map_err(named)?;
+                self.files.insert(
+                    below,
+                    File { content: content.into(), media_type: media_type(&name), etag, place },
+                );
             }
         }
         Ok(())

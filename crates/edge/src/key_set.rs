@@ -40,7 +40,7 @@ struct Written {
 }
 
 impl KeySet {
-    /// Skips the keys that cannot be used (section 5), and fails if none is left.
+    /// Skips the keys that cannot be used (section 5), and fails if none is left. A set that lists none is valid, and admits nobody.
     pub(crate) fn parse(text: Bytes) -> Result<Self, BoxError> {
         let set: Written = serde_json::from_str(str::from_utf8(&text)?.trim_start_matches('\u{feff}'))?;
         let mut keys = Vec::new();
@@ -56,7 +56,7 @@ impl KeySet {
                 }
             }
         }
-        if keys.is_empty() {
+        if keys.is_empty() && !set.keys.is_empty() {
             skipped.push("it must hold public keys that are meant for signatures".into());
             return Err(skipped.join("; ").into());
         }

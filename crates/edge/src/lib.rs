@@ -31,6 +31,8 @@ mod failed_probe;
 mod fields;
 mod folder;
 mod followed_file;
+mod form;
+mod form_guard;
 mod head;
 mod headers;
 mod inbound;

@@ -11,12 +11,16 @@ use http::{HeaderValue, Request, StatusCode};
 use larkwire_runtime::net::Network;
 use larkwire_runtime::tls::ClientTls;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::followed_file;
 use crate::web_client::{Url, WebClient};
 
 const READ_LIMIT: Duration = Duration::from_secs(10);
+/// A server may give a changed document its old ETag, as nginx does within one second or if files keep one date. So a tag
+/// is trusted for a second for each so many bytes that it saves.
+const BYTES_FOR_A_SECOND: usize = 256 << 10;
+const LEAST_TRUST: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum Source {
@@ -31,8 +35,15 @@ pub(crate) struct Reader {
 
 enum Way {
     File(PathBuf),
-    /// With the last content that had an ETag.
-    Url(Box<WebClient>, Mutex<Option<(HeaderValue, Bytes)>>),
+    Url(Box<WebClient>, Mutex<Option<Tagged>>),
+}
+
+/// The last content that came whole, if it had an ETag.
+#[derive(Clone)]
+struct Tagged {
+    tag: HeaderValue,
+    content: Bytes,
+    trusted_until: Instant,
 }
 
 impl Source {
@@ -88,22 +99,25 @@ impl Reader {
     }
 }
 
-async fn get(
-    client: &WebClient,
-    known: &Mutex<Option<(HeaderValue, Bytes)>>,
-    most_bytes: usize,
-) -> Result<Bytes, String> {
+async fn get(client: &WebClient, known: &Mutex<Option<Tagged>>, most_bytes: usize) -> Result<Bytes, String> {
+    let now = Instant::now();
     let earlier = known.lock().clone();
+    let trusted = earlier.as_ref().filter(|earlier| now < earlier.trusted_until);
     let mut request = Request::new(Bytes::new());
     request.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-cache"));
-    request.headers_mut().extend(earlier.iter().map(|(tag, _)| (IF_NONE_MATCH, tag.clone())));
+    request.headers_mut().extend(trusted.map(|trusted| (IF_NONE_MATCH, trusted.tag.clone())));
     let (mut head, content) = client.send(request, most_bytes).await?.into_parts();
-    match (head.status, earlier) {
+    match (head.status, trusted) {
         (StatusCode::OK, _) => {
-            *known.lock() = head.headers.remove(ETAG).map(|tag| (tag, content.clone()));
+            // A new content may yet change within the second that its tag stands for (RFC 9110 section 8.8.2.2).
+            let is_settled = earlier.as_ref().is_some_and(|earlier| earlier.content == content);
+            let seconds = if is_settled { content.len() / BYTES_FOR_A_SECOND } else { 0 };
+            let trusted_until = Instant::now() + Duration::from_secs(seconds as u64).max(LEAST_TRUST);
+            *known.lock() =
+                head.headers.remove(ETAG).map(|tag| Tagged { tag, content: content.clone(), trusted_until });
             Ok(content)
         }
-        (StatusCode::NOT_MODIFIED, Some((_, content))) => Ok(content),
+        (StatusCode::NOT_MODIFIED, Some(trusted)) => Ok(trusted.content.clone()),
         (status, _) if status.is_redirection() => {
             Err(format!("it answers {status}: name the URL that it leads to"))
         }

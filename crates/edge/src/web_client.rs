@@ -1,10 +1,14 @@
 //! The edge's own requests to a URL in its settings, over HTTP/1.1. No client's request goes this way.
 
 use std::fmt;
+use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use http::header::{HOST, USER_AGENT};
 use http::{HeaderValue, Request, Response, Uri};
 use http_body_util::{BodyExt, Full, LengthLimitError, Limited};
@@ -16,22 +20,34 @@ use larkwire_runtime::tls::ClientTls;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::net::{TcpStream, lookup_host};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::task::AbortOnDropHandle;
+
+/// How often the name of a kept connection is looked up again.
+const LOOKUP_PERIOD: Duration = Duration::from_secs(2);
+/// A kept connection serves on if that takes longer, so that an outage of DNS stops nothing.
+const LOOKUP_WAIT: Duration = Duration::from_millis(500);
+/// How long one address has before the next is tried too (RFC 8305 section 5).
+const STAGGER: Duration = Duration::from_millis(250);
 
 /// An absolute `http` or `https` URL. It is shown without its query, which may hold a token.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Url(Uri);
 
-/// It keeps one connection between requests.
+/// It keeps one connection between requests, for as long as the URL's host has that address.
 pub(crate) struct WebClient {
     url: Url,
     tls: OnceLock<ClientTls>,
     network: Option<Arc<dyn Network>>,
     idle: Mutex<Option<Connection>>,
+    /// The address of a request that has not ended well. It may take connections and answer nothing, so it is tried last.
+    suspect: Mutex<Option<SocketAddr>>,
 }
 
 struct Connection {
+    address: SocketAddr,
+    looked_up_at: Instant,
     sender: SendRequest<Full<Bytes>>,
     _driver: AbortOnDropHandle<hyper::Result<()>>,
 }
@@ -61,6 +77,21 @@ impl Url {
         self.0.scheme_str() == Some("https")
     }
 
+    /// Whether no request for it leaves this machine.
+    pub(crate) fn is_loopback(&self) -> bool {
+        self.host().eq_ignore_ascii_case("localhost")
+            || self.host().parse::<IpAddr>().is_ok_and(|address| address.to_canonical().is_loopback())
+    }
+
+    fn host(&self) -> &str {
+        self.0.host().unwrap_or_default().trim_matches(['[', ']'])
+    }
+
+    async fn addresses(&self) -> std::io::Result<Vec<SocketAddr>> {
+        let port = self.0.port_u16().unwrap_or(if self.is_https() { 443 } else { 80 });
+        Ok(lookup_host((self.host(), port)).await?.collect())
+    }
+
     fn authority(&self) -> &str {
         self.0.authority().map_or("", |authority| authority.as_str())
     }
@@ -75,7 +106,13 @@ impl fmt::Display for Url {
 impl WebClient {
     /// With no `tls`, an https URL is checked by the system's roots.
     pub(crate) fn new(url: Url, tls: Option<ClientTls>, network: Option<Arc<dyn Network>>) -> Self {
-        Self { url, tls: tls.map(OnceLock::from).unwrap_or_default(), network, idle: Mutex::default() }
+        Self {
+            url,
+            tls: tls.map(OnceLock::from).unwrap_or_default(),
+            network,
+            idle: Mutex::default(),
+            suspect: Mutex::default(),
+        }
     }
 
     /// Sends `request` to the URL, whatever its own, and reads all of the response. It has no time limit.
@@ -91,7 +128,8 @@ impl WebClient {
         headers.insert(HOST, HeaderValue::from_str(self.url.authority()).expect("it is part of a URL"));
         headers.insert(USER_AGENT, HeaderValue::from_static(concat!("larkwire/", env!("CARGO_PKG_VERSION"))));
         let idle = self.idle.lock().take();
-        if let Some(connection) = idle
+        if let Some(mut connection) = idle
+            && !connection.has_moved(self.url.addresses()).await
             && let Ok(response) = self.exchange(connection, request.clone(), most_bytes).await
         {
             return Ok(response);
@@ -110,23 +148,28 @@ impl WebClient {
         request: Request<Bytes>,
         most_bytes: usize,
     ) -> Result<Response<Bytes>, BoxError> {
+        *self.suspect.lock() = Some(connection.address);
         connection.sender.ready().await?;
         let (head, body) = connection.sender.send_request(request.map(Full::new)).await?.into_parts();
         let content = Limited::new(body, most_bytes).collect().await?.to_bytes();
+        *self.suspect.lock() = None;
         *self.idle.lock() = Some(connection);
         Ok(Response::from_parts(head, content))
     }
 
     async fn connect(&self) -> Result<Connection, BoxError> {
-        let host = self.url.0.host().unwrap_or_default().trim_matches(['[', ']']);
-        let port = self.url.0.port_u16().unwrap_or(if self.url.is_https() { 443 } else { 80 });
+        let mut addresses = self.url.addresses().await?;
+        if let Some(at) = addresses.iter().position(|address| Some(*address) == *self.suspect.lock()) {
+            addresses.rotate_left(at + 1);
+        }
+        first_to_connect(addresses, |address| self.connect_to(address)).await
+    }
+
+    async fn connect_to(&self, address: SocketAddr) -> Result<Connection, BoxError> {
         let mut stream: Box<dyn Stream> = match &self.network {
-            Some(network) => {
-                let address = lookup_host((host, port)).await?.next();
-                network.connect(address.ok_or("its host has no address")?).await?
-            }
+            Some(network) => network.connect(address).await?,
             None => {
-                let tcp = TcpStream::connect((host, port)).await?;
+                let tcp = TcpStream::connect(address).await?;
                 tcp.set_nodelay(true)?;
                 Box::new(tcp)
             }
@@ -140,9 +183,45 @@ impl WebClient {
                 }
             };
             let connector = TlsConnector::from(tls.config(&[b"http/1.1"]));
-            stream = Box::new(connector.connect(ServerName::try_from(host.to_owned())?, stream).await?);
+            stream =
+                Box::new(connector.connect(ServerName::try_from(self.url.host().to_owned())?, stream).await?);
         }
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
-        Ok(Connection { sender, _driver: AbortOnDropHandle::new(tokio::spawn(driver)) })
+        let _driver = AbortOnDropHandle::new(tokio::spawn(driver));
+        Ok(Connection { address, looked_up_at: Instant::now(), sender, _driver })
+    }
+}
+
+impl Connection {
+    /// Whether its name has lost its address. It asks `lookup` only when that is due.
+    async fn has_moved(&mut self, lookup: impl Future<Output = std::io::Result<Vec<SocketAddr>>>) -> bool {
+        if self.looked_up_at.elapsed() < LOOKUP_PERIOD {
+            return false;
+        }
+        let found = timeout(LOOKUP_WAIT, lookup).await;
+        self.looked_up_at = Instant::now();
+        matches!(found, Ok(Ok(addresses)) if !addresses.contains(&self.address))
+    }
+}
+
+/// Tries the addresses in order. It goes on to the next when one fails or is slow, and gives the last error if all fail.
+async fn first_to_connect<T, F: Future<Output = Result<T, BoxError>>>(
+    addresses: Vec<SocketAddr>,
+    connect: impl Fn(SocketAddr) -> F,
+) -> Result<T, BoxError> {
+    let mut untried = addresses.into_iter();
+    let mut attempts = FuturesUnordered::new();
+    let mut error = BoxError::from("its host has no address");
+    loop {
+        attempts.extend(untried.next().map(&connect));
+        tokio::select! {
+            biased;
+            ended = attempts.next() => match ended {
+                Some(Ok(connection)) => return Ok(connection),
+                Some(Err(cause)) => error = cause,
+                None => return Err(error),
+            },
+            () = sleep(STAGGER), if untried.len() > 0 => {}
+        }
     }
 }

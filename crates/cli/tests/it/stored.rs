@@ -326,8 +326,10 @@ impl Site {
             json!(self.stores)
         );
         if self.release.has_users() {
-            settings +=
-                &format!("user = {{ jwks = {}, claim = 'sub' }}", json!(self.release.file("keys.json")));
+            settings += &format!(
+                "user = {{ jwks = {}, claim = 'sub', any_audience = true }}",
+                json!(self.release.file("keys.json"))
+            );
         }
         if self.release.settles() {
             settings = format!(

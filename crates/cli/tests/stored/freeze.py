@@ -46,7 +46,7 @@ refused_statuses = [401]
 [[route]]
 host = "{PER_USER}"
 refused_statuses = [401]
-user = {{ jwks = "keys.json", claim = "sub" }}
+user = {{ jwks = "keys.json", claim = "sub", any_audience = true }}
 [[route]]
 host = "{SETTLING}"
 settle_path = "/settle"

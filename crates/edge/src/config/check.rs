@@ -6,6 +6,7 @@ use std::fs;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use larkwire_runtime::tls::ClientTls;
@@ -100,7 +101,7 @@ impl Source<'_> {
                 .map_err(|it| self.error(Some(text.span()), it))
         });
         let (fleet, tls) = self.fleet(&file, self.tls(&file, &secrets)?)?;
-        Ok(Config {
+        let config = Config {
             listen,
             network: None,
             source: Arc::new(KeptSource::of(self)),
@@ -127,7 +128,13 @@ impl Source<'_> {
             routes,
             secrets,
             settings: file,
-        })
+        };
+        match config.exposed_file() {
+            Some((id, cause)) => {
+                Err(self.error(Some(self.place_of("files", &config.settings.route[id])), cause))
+            }
+            None => Ok(config),
+        }
     }
 
     /// Not `/tmp`, which is often memory.
@@ -170,8 +177,13 @@ impl Source<'_> {
         let settings = pool.as_ref().clone();
         settings.check().map_err(|cause| self.error(Some(pool.span()), cause))?;
         let list = |path: &Path| {
+            let read_at = Instant::now();
             let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
-            Ok::<_, String>(BackendsFile { path: path.into(), backends: settings.parse_list(&text)? })
+            Ok::<_, String>(BackendsFile {
+                path: path.into(),
+                backends: settings.parse_list(&text)?,
+                read_at,
+            })
         };
         let file = settings.backends_file.as_ref().map(|path| self.read(path, list)).transpose()?;
         let has_tls = settings.backends.iter().flatten().any(|url| url.scheme.tls);

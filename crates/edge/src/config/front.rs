@@ -10,7 +10,7 @@ use serde::Deserialize;
 use super::values::Span;
 
 /// The addresses of some balancers.
-#[derive(Clone, Default, PartialEq, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(try_from = "Vec<String>")]
 pub(crate) struct Networks(Vec<IpNet>);
 

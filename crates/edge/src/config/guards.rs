@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Instant;
 
 use larkwire_runtime::tls::ClientTls;
 use ring::digest::{SHA256, digest};
@@ -30,14 +31,24 @@ impl Source<'_> {
             }
             (None, _) => None,
         };
+        if let source::Source::Url(url) = &source
+            && !url.is_https()
+            && !url.is_loopback()
+        {
+            let cause = "anyone who can change the answer of an http URL could pose as any user: write an https URL, or \
+                         the path of a file";
+            return Err(self.error(Some(place), cause));
+        }
         let loaded = match &source {
             source::Source::File(_) => {
-                let path = Spanned::new(place, PathBuf::from(user.jwks.as_ref()));
+                let path = Spanned::new(place.clone(), PathBuf::from(user.jwks.as_ref()));
                 let read = |path: &_| KeySet::parse(followed_file::read(path, key_set::MOST_BYTES)?.into());
-                Some(Arc::new(self.read(&path, read)?))
+                let read_at = Instant::now();
+                Some((Arc::new(self.read(&path, read)?), read_at))
             }
             source::Source::Url(_) => None,
         };
+        user.check().map_err(|cause| self.error(Some(place), cause))?;
         let name = [source.to_string().as_bytes(), user.jwks.as_ref().as_bytes(), &roots].join(&b'\n');
         let id = digest(&SHA256, &name).as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
         Ok(Jwks { id, source, tls, loaded })

@@ -6,6 +6,7 @@ mod check;
 mod directory;
 mod file;
 mod fleet;
+mod folders;
 mod front;
 mod guards;
 mod otlp;
@@ -21,6 +22,7 @@ use std::net::SocketAddr;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytesize::ByteSize;
 use larkwire_runtime::net::Network;
@@ -140,6 +142,7 @@ pub(crate) struct PoolConfig {
 pub(crate) struct BackendsFile {
     pub(crate) path: PathBuf,
     pub(crate) backends: Vec<BackendUrl>,
+    pub(crate) read_at: Instant,
 }
 
 impl PoolConfig {
@@ -171,8 +174,8 @@ pub(crate) struct Jwks {
     pub(crate) id: String,
     pub(crate) source: crate::source::Source,
     pub(crate) tls: Option<ClientTls>,
-    /// A file's, as it was when the config was read.
-    pub(crate) loaded: Option<Arc<KeySet>>,
+    /// A file's as the config found it, and when. It may have changed since.
+    pub(crate) loaded: Option<(Arc<KeySet>, Instant)>,
 }
 
 #[derive(Clone)]

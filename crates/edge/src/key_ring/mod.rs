@@ -1,4 +1,5 @@
-//! An issuer's public keys, kept up with their file or URL. A set that cannot be read or used never replaces a good one.
+//! An issuer's public keys, kept up with their file or URL. A set that cannot be read or used never replaces a good one, and
+//! nor does one that was read earlier.
 
 mod pace;
 
@@ -42,6 +43,8 @@ pub(crate) struct Current {
     pub(crate) set: Arc<KeySet>,
     /// No set with other keys has had it.
     pub(crate) number: u64,
+    /// When its read began. `None` if another edge has handed it over.
+    read_at: Option<std::time::Instant>,
 }
 
 impl KeyRings {
@@ -53,8 +56,8 @@ impl KeyRings {
             rings.insert(jwks.id.clone(), Arc::downgrade(&ring));
             ring
         });
-        if let Some(set) = &jwks.loaded {
-            ring.install(set.clone());
+        if let Some((set, read_at)) = &jwks.loaded {
+            ring.install(set.clone(), *read_at);
         }
         ring
     }
@@ -93,7 +96,7 @@ impl KeyRings {
                 Some((false, Ok(set))) => {
                     _ = ring.current.compare_and_swap(
                         &None::<Arc<_>>,
-                        Some(Arc::new(Current { number: 0, set: set.into() })),
+                        Some(Arc::new(Current { number: 0, set: set.into(), read_at: None })),
                     )
                 }
                 Some((false, Err(_))) | None => lack = Some(ring.source.to_string()),
@@ -160,25 +163,33 @@ impl KeyRing {
         let _is_in_time = timeout_at(wait.until, reads.wait_for(|&reads| reads >= wait.reads)).await.is_ok();
     }
 
-    fn install(&self, set: Arc<KeySet>) {
+    fn install(&self, set: Arc<KeySet>, read_at: std::time::Instant) {
+        let is_newer = |current: &Current| current.read_at > Some(read_at);
         let before = self.current.rcu(|current| {
+            if current.as_deref().is_some_and(is_newer) {
+                return current.clone();
+            }
             // Tokens are verified again under a new number, which a mere change of order does not call for.
             let number = current.as_ref().map_or(0, |it| it.number + u64::from(!it.set.has_same_keys(&set)));
-            Some(Arc::new(Current { number, set: set.clone() }))
+            Some(Arc::new(Current { number, set: set.clone(), read_at: Some(read_at) }))
         });
-        if before.is_none_or(|before| !before.set.has_same_keys(&set)) {
+        if before.is_none_or(|before| !is_newer(&before) && !before.set.has_same_keys(&set)) {
             tracing::info!(jwks = %self.source, keys = set.keys.len(), "took a set of keys");
             set.skipped.iter().for_each(|cause| tracing::warn!(jwks = %self.source, "{cause}"));
+            if set.keys.is_empty() {
+                tracing::warn!(jwks = %self.source, "the set is empty, so its routes admit nobody");
+            }
         }
     }
 
-    fn take(&self, read: Result<Bytes, String>) {
-        let is_known = |text: &Bytes| self.keys().as_ref().is_some_and(|current| current.set.text == *text);
-        let outcome = read.and_then(|text| match is_known(&text) {
-            true => Ok(()),
-            false => {
-                KeySet::parse(text).map(|set| self.install(set.into())).map_err(|error| error.to_string())
-            }
+    fn take(&self, read: Result<Bytes, String>, read_at: std::time::Instant) {
+        let outcome = read.and_then(|text| {
+            let set = match self.keys().as_ref().filter(|current| current.set.text == text) {
+                Some(current) => current.set.clone(),
+                None => KeySet::parse(text).map_err(|error| error.to_string())?.into(),
+            };
+            self.install(set, read_at);
+            Ok(())
         });
         let was_failing = self.is_failing.swap(outcome.is_err(), Relaxed);
         match &outcome {
@@ -206,6 +217,7 @@ async fn follow(ring: Weak<KeyRing>, reader: Reader) {
             continue;
         }
         held.pace.lock().on_read_begun(Instant::now());
-        held.take(reader.read().await);
+        let read_at = std::time::Instant::now();
+        held.take(reader.read().await, read_at);
     }
 }

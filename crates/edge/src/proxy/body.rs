@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::backend::Upload;
 use crate::buffer::{Buffer, SMALL_BODY_BYTES};
 use crate::config::Editable;
+use crate::form_guard::FormGuard;
 use crate::head::{Flow, Head};
 use crate::headers;
 use crate::progress::unless_stalled;
@@ -51,7 +52,15 @@ pub(super) async fn take(body: Body, head: &Head, route: &Route) -> Result<Uploa
 
 pub(super) async fn take_whole(body: Body, head: &Head, route: &Route) -> Result<Whole, Refusal> {
     match body.as_bytes() {
-        Some(bytes) => Ok(bytes.clone().into()),
+        Some(bytes) => {
+            if !bytes.is_empty()
+                && let Some(mut guard) = FormGuard::of(head, route)?
+            {
+                guard.read(Some(bytes))?;
+                guard.read(None)?;
+            }
+            Ok(bytes.clone().into())
+        }
         // Boxed, or every read would carry the room for it.
         None => Box::pin(read_to_end(body, head, route)).await,
     }
@@ -61,6 +70,7 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
     let most = most_bytes(head, route);
     let limit = *route.rules.body_timeout;
     let share = route.share(head);
+    let mut guard = FormGuard::of(head, route)?;
     if let Some(length) = head.length
         && !share.finds_room_for(length).await
     {
@@ -80,9 +90,17 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
         let Some(frame) = next else { break };
         match cleaned(frame.map_err(|_| Refusal::BAD_BODY)?, || route.barred_trailers()).into_data() {
             Ok(data) if tape.len() + data.len() as u64 > most => return Err(Refusal::TOO_LARGE),
-            Ok(data) => tape.push(data).await.map_err(|NoRoom| Refusal::NO_ROOM)?,
+            Ok(data) => {
+                if let Some(guard) = &mut guard {
+                    guard.read(Some(&data))?;
+                }
+                tape.push(data).await.map_err(|NoRoom| Refusal::NO_ROOM)?;
+            }
             Err(frame) => trailers = frame.into_trailers().ok().filter(|fields| !fields.is_empty()),
         }
+    }
+    if let Some(guard) = &mut guard {
+        guard.read(None)?;
     }
     if trailers.as_ref().is_some_and(|trailers| !route.pool.can_deliver(trailers)) {
         return Err(Refusal::BAD_TRAILERS);
@@ -93,6 +111,10 @@ async fn read_to_end(mut body: Body, head: &Head, route: &Route) -> Result<Whole
 async fn begin_stream(body: Body, head: &Head, route: &Route) -> Result<Upload, Refusal> {
     let most = usize::try_from(most_bytes(head, route)).unwrap_or(usize::MAX);
     let barred = route.barred_trailers();
+    let body = match FormGuard::of(head, route)? {
+        Some(guard) => guard.watch(body),
+        None => body,
+    };
     let frames = Limited::new(body, most).map_frame(move |frame| cleaned(frame, || barred.clone()));
     let mut start = Buffer::new(Body::new(frames));
     if head.length.is_none()

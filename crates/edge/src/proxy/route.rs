@@ -14,7 +14,6 @@ use larkwire_server::Peer;
 
 use super::{body, clients, forwarded};
 use crate::admission::{self, Gate, Kind};
-use crate::cache;
 use crate::config::{Networks, is_host_name};
 use crate::credentials;
 use crate::fields::Fields;
@@ -151,8 +150,8 @@ pub(super) fn job(
     }
     if !is_query {
         admission::check_method(&route.gates, &head)?;
-        if let Some(file) = steps.and_then(|steps| steps.file(&head)) {
-            return Ok(Job::Answer(cache::narrow(&head, file?)));
+        if let Some(file) = steps.and_then(|steps| steps.file(&mut head)) {
+            return file.map(Job::Answer);
         }
         if let Some(answer) = steps.and_then(|steps| steps.respond(&head)) {
             return Ok(match proof {

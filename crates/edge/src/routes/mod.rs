@@ -22,7 +22,7 @@ use self::table::{Action, Entry, Fault, Table};
 use crate::admission::{self, Gate};
 use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};
 use crate::canary::{Choice, Split};
-use crate::config::{Changed, Config, Editable, RouteSettings, host_name};
+use crate::config::{Changed, Config, Editable, PoolConfig, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
 use crate::rate_limit::RateLimits;
@@ -99,7 +99,7 @@ impl Routes {
                 Arc::new(Route {
                     rules: rules.clone(),
                     pool: pool.clone(),
-                    origin: format!("{}{}", pool.name, rules.steps.digest()).into(),
+                    origin: origin(config, pool, rules).into(),
                     usage: pool.usage(rules.name()),
                     canaries,
                     split: Split::default(),
@@ -186,7 +186,17 @@ impl Routes {
     }
 }
 
-fn table_of(config: &Config) -> Table {
+/// A pool's `host` and `server_name` choose among the sites at its backends.
+fn origin(config: &Config, pool: &Pool, rules: &RouteSettings) -> String {
+    let mut origin = format!("{}{}", pool.name, rules.steps.digest());
+    if let Some(PoolConfig { settings, .. }) = config.pools.get(&pool.name) {
+        origin.extend(settings.host.iter().map(|host| format!(" host={}", **host)));
+        origin.extend(settings.server_name.iter().map(|name| format!(" server_name={}", **name)));
+    }
+    origin
+}
+
+pub(crate) fn table_of(config: &Config) -> Table {
     let number = |pool: &String| config.pools.keys().position(|name| name == pool).expect("it was checked");
     Table::new(config.routes.iter().enumerate().map(|(id, route)| {
         let canaries = route.settings.canary.iter().map(|canary| canary.pool.as_ref());

@@ -1,5 +1,7 @@
 //! `cors` (Fetch Standard, "CORS protocol"). The edge alone speaks for such a route, so a backend's own fields go.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use http::StatusCode;
 use larkwire_h3::Field;
@@ -26,6 +28,8 @@ pub(super) struct Cors {
     grants: Vec<Field>,
     /// How the answer to a preflight begins.
     preflight: Vec<Field>,
+    /// With credentials, a browser takes `*` for a name. So each response's own are listed.
+    lists_exposed: bool,
     allows_any_method: bool,
     allows_any_header: bool,
 }
@@ -54,6 +58,7 @@ impl Cors {
             is_for_any: settings.origins.contains(&Origin::Any),
             grants,
             preflight,
+            lists_exposed: settings.credentials && settings.expose.iter().any(|name| **name == "*"),
             allows_any_method: methods.is_none(),
             allows_any_header: headers.is_none(),
         }
@@ -95,6 +100,11 @@ impl Cors {
         }
         let reader = if self.is_for_any { Some(Bytes::from_static(b"*")) } else { origin };
         if let Some(reader) = reader {
+            if self.lists_exposed && !is_preflight {
+                let names = head.fields().map(|field| &field.name[..]).filter(|name| !name.starts_with(b":"));
+                let names = Vec::from_iter(BTreeSet::from_iter(names)).join(&b", "[..]);
+                head.push(Field::new("access-control-expose-headers", names));
+            }
             head.push(Field::new("access-control-allow-origin", reader));
             self.grants.iter().for_each(|field| head.push(field.clone()));
         }

@@ -99,9 +99,11 @@ impl Steps {
         self.respond.as_ref().map(|respond| respond.answer(&self.facts(head)))
     }
 
-    /// The whole file that a read asks for, if the route has `files`.
-    pub(crate) fn file(&self, head: &Head) -> Option<Told> {
-        self.files.as_ref().map(|files| files.answer(&head.uri.path()[self.prefix_bytes..]))
+    /// The answer to a read, if the route has `files`.
+    pub(crate) fn file(&self, head: &mut Head) -> Option<Told> {
+        let files = self.files.as_ref()?;
+        let uri = head.uri.clone();
+        Some(files.answer(head, &uri.path()[self.prefix_bytes..]))
     }
 
     /// Makes `head` what a backend gets. `claims` are the verified ones. A payment's identity has been read by now.

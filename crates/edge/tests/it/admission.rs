@@ -13,10 +13,10 @@ use crate::support::{
 };
 use crate::users::{claims, public_key, token};
 
-const SIGNED_IN: &str = "cache = true\nuser = { jwks = 'jwks.json' }";
+const SIGNED_IN: &str = "cache = true\nuser = { jwks = 'jwks.json', any_audience = true }";
 const STAFF: &str = "cache = true\nuser = { jwks = 'jwks.json', audience = 'staff' }";
 const KEYED: &str = "require_key = true\nrefused_statuses = []";
-const USER: &str = "user = { jwks = 'jwks.json' }";
+const USER: &str = "user = { jwks = 'jwks.json', any_audience = true }";
 const TWICE: &str = "rate_limit = { requests = 2, per = '1h', by = 'address' }";
 const PREFLIGHT: [(&str, &str); 2] =
     [("origin", "https://app.test"), ("access-control-request-method", "PUT")];

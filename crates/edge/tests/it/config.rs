@@ -77,9 +77,11 @@ fn a_size_may_have_a_unit_and_a_key_set_may_have_a_byte_order_mark() {
     let keys =
         r#"{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": "AAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA"}]}"#;
     std::fs::write(folder.path().join("keys.json"), format!("\u{feff}{keys}\r\n")).unwrap();
-    for more in
-        ["[http3]\ntable_bytes = 8192", "[http3]\ntable_bytes = '8KiB'", "user = { jwks = 'keys.json' }"]
-    {
+    for more in [
+        "[http3]\ntable_bytes = 8192",
+        "[http3]\ntable_bytes = '8KiB'",
+        "user = { jwks = 'keys.json', any_audience = true }",
+    ] {
         Config::parse(&format!("{PREAMBLE}{BASE}{more}"), folder.path()).expect(more);
     }
 }

@@ -85,7 +85,8 @@ impl Issuer {
     async fn site(&self) -> (Site, String) {
         let mut backend = Mock::start();
         backend.always("");
-        let settings = one_route(&[&backend.url], &format!("user = {{ jwks = '{}' }}", self.url));
+        let settings =
+            one_route(&[&backend.url], &format!("user = {{ jwks = '{}', any_audience = true }}", self.url));
         let site = Site::start(&settings).await;
         if self.set.lock().is_some() {
             site.metric(&format!("larkwire_jwks_keys{{jwks=\"{}\"}} 1", self.url)).await;
@@ -117,7 +118,7 @@ async fn unknown_keys_cause_few_reads_and_a_bad_set_replaces_no_good_one() {
     let issuer = Issuer::start(Some(set_of(&[&known])));
     let began = std::time::Instant::now();
     let (site, settings) = issuer.site().await;
-    *issuer.set.lock() = Some(r#"{"keys": []}"#.into());
+    *issuer.set.lock() = Some(r#"{"keys": [{"kty": "RSA"}]}"#.into());
     for _ in 0..200 {
         assert_eq!(stranger.visit(&site).await.status, 401);
     }
@@ -174,8 +175,9 @@ async fn an_https_url_is_believed_only_under_its_roots() {
     });
     let mut backend = Mock::start();
     backend.always("");
-    let trusting =
-        |ca: &str| one_route(&[&backend.url], &format!("user = {{ jwks = '{url}', ca = '{ca}' }}"));
+    let trusting = |ca: &str| {
+        one_route(&[&backend.url], &format!("user = {{ jwks = '{url}', any_audience = true, ca = '{ca}' }}"))
+    };
     let site = Site::start(&trusting("cert.pem")).await;
     site.metric("larkwire_jwks_failing 1").await;
     assert_eq!(signer.visit(&site).await.status, 503);
@@ -191,13 +193,93 @@ async fn a_file_is_followed_with_no_reload() {
     backend.always("");
     let file = folder.path().join("keys.json");
     std::fs::write(&file, set_of(&[&old])).unwrap();
-    let site = Site::start_in(folder, &one_route(&[&backend.url], "user = { jwks = 'keys.json' }")).await;
+    let site = Site::start_in(
+        folder,
+        &one_route(&[&backend.url], "user = { jwks = 'keys.json', any_audience = true }"),
+    )
+    .await;
     std::fs::write(&file, &set_of(&[&new])[..20]).unwrap();
     site.metric("larkwire_jwks_failing 1").await;
     assert_eq!(old.visit(&site).await.status, 200);
     std::fs::write(&file, set_of(&[&new])).unwrap();
     comes_to(401, &old, &site).await;
     assert_eq!(new.visit(&site).await.status, 200);
+}
+
+async fn with_file(signer: &Signer) -> (Site, String) {
+    let (folder, mut backend) = (folder(), Mock::start());
+    backend.always("");
+    std::fs::write(folder.path().join("keys.json"), set_of(&[signer])).unwrap();
+    let settings = one_route(&[&backend.url], "user = { jwks = 'keys.json', any_audience = true }");
+    (Site::start_in(folder, &settings).await, settings)
+}
+
+#[tokio::test]
+async fn an_empty_set_admits_nobody() {
+    let last = Signer::new("last");
+    let (site, settings) = with_file(&last).await;
+    assert_eq!(last.visit(&site).await.status, 200);
+    std::fs::write(site.folder.path().join("keys.json"), r#"{"keys": []}"#).unwrap();
+    site.edge.reload(&config(site.folder.path(), &settings)).unwrap();
+    assert_eq!(last.visit(&site).await.status, 401);
+    site.metric("larkwire_jwks_failing 0").await;
+}
+
+/// A renewal installs the settings of the last reload again, as this does.
+#[tokio::test]
+async fn settings_that_were_read_before_a_key_was_revoked_do_not_bring_it_back() {
+    let [old, new] = ["old", "new"].map(Signer::new);
+    let (site, settings) = with_file(&old).await;
+    let earlier = config(site.folder.path(), &settings);
+    let file = site.folder.path().join("keys.json");
+    std::fs::write(&file, set_of(&[&new])).unwrap();
+    comes_to(401, &old, &site).await;
+    std::fs::remove_file(file).unwrap();
+    site.edge.reload(&earlier).unwrap();
+    assert_eq!([old.visit(&site).await.status, new.visit(&site).await.status], [401, 200]);
+}
+
+#[test]
+fn settings_that_would_admit_strangers_are_refused() {
+    let folder = folder();
+    let error = |user: &str| {
+        let settings = one_route(&["http://127.0.0.1:1"], &format!("user = {{ {user} }}"));
+        let text = format!("{}{settings}", crate::support::PREAMBLE);
+        larkwire_edge::Config::parse(&text, folder.path()).err().map(|it| it.to_string()).unwrap_or_default()
+    };
+    assert!(error("jwks = 'https://a.test/keys'").contains("add `audience = "));
+    assert!(error("jwks = 'https://a.test/keys', audience = 'a', any_audience = true").contains("only one"));
+    for host in ["a.test", "10.0.0.1", "localhost.a.test"] {
+        assert!(error(&format!("jwks = 'http://{host}/', audience = 'a'")).contains("https URL"), "{host}");
+    }
+    for host in ["localhost:81", "127.0.0.2", "[::1]"] {
+        assert_eq!(error(&format!("jwks = 'http://{host}/', audience = 'a'")), "");
+    }
+}
+
+#[tokio::test]
+async fn a_set_that_keeps_its_etag_is_still_read() {
+    let [old, new] = ["old", "new"].map(Signer::new);
+    let (mut issuer, mut backend) = (Mock::start(), Mock::start());
+    backend.always("");
+    let rules = format!("user = {{ jwks = '{}/keys', any_audience = true }}", issuer.url);
+    let (set, latest) = tokio::sync::watch::channel(set_of(&[&old]));
+    let mut exchanges = issuer.take_exchanges();
+    tokio::spawn(async move {
+        while let Some(exchange) = exchanges.recv().await {
+            let set = latest.borrow().clone();
+            let reply = match sent(&exchange, "if-none-match").is_empty() {
+                true => format!("HTTP/1.1 200 \r\netag: \"1\"\r\ncontent-length: {}\r\n\r\n{set}", set.len()),
+                false => "HTTP/1.1 304 \r\n\r\n".into(),
+            };
+            exchange.respond(reply).await;
+        }
+    });
+    let site = Site::start(&one_route(&[&backend.url], &rules)).await;
+    comes_to(200, &old, &site).await;
+    set.send(set_of(&[&new])).unwrap();
+    comes_to(200, &new, &site).await;
+    assert_eq!(old.visit(&site).await.status, 401);
 }
 
 #[tokio::test]
@@ -225,7 +307,7 @@ async fn only_a_verified_claim_reaches_a_backend_under_its_header_on_any_route()
     let signer = Signer::new("one");
     let (folder, mut backend) = (per_user().await, Mock::start());
     std::fs::write(folder.path().join("keys.json"), set_of(&[&signer])).unwrap();
-    let rules = "path = '/pay'\nuser = { jwks = 'keys.json', header = 'X-User-Id' }\nsettle_path = '/settle'\n\
+    let rules = "path = '/pay'\nuser = { jwks = 'keys.json', any_audience = true, header = 'X-User-Id' }\nsettle_path = '/settle'\n\
         [[route]]\npath = '/old'\nrewrite_prefix = '/pay'\n[[route]]";
     let site = Site::start_in(folder, &one_route(&[&backend.url], rules)).await;
     let token = signer.token("ann é\r\nx: 1%");

@@ -1,9 +1,12 @@
 //! A handler has the same protection by every way that reaches it.
 
+use http_body::Frame;
 use larkwire::payment::Verdict::{Invalid, Replayed};
 
 use crate::steps::sent;
-use crate::support::{Mock, Site, config, folder, get, one_route, request, with};
+use crate::support::{
+    Mock, PREAMBLE, Site, config, eventually, folder, get, long_channel, one_route, request, with,
+};
 
 const PRIVATE: &str = "allow_from = ['10.0.0.0/8']";
 const PUBLIC: &str = "cache = true\ncache_is_public = true\ncache_default_ttl = '1h'";
@@ -195,4 +198,93 @@ async fn a_path_that_is_another_routes_if_it_ends_at_a_space_or_a_line_break_is_
         assert_eq!(site.ask(get(path)).await.gist(), (400, Some(Invalid)), "{path}");
     }
     assert_eq!(site.ask(get("/my%20files/a%20b%0d%0a%3F.txt")).await.status, 200);
+}
+
+#[tokio::test]
+async fn methods_apply_to_the_method_that_a_body_names() {
+    let (site, backend) = with_passwords("methods = ['GET', 'POST', 'PUT']").await;
+    let long = "a".repeat(400_000);
+    for (method, status) in [("DELETE", 405), ("put", 200)] {
+        let part =
+            format!("--b\r\ncontent-disposition: form-data; name=\"_method\"\r\n\r\n{method}\r\n--b--\r\n");
+        for (media_type, body) in [
+            ("application/x-www-form-urlencoded", format!("tip=2&_method={method}")),
+            ("application/x-www-form-urlencoded", format!("note={long}&_method={method}")),
+            ("multipart/form-data; boundary=b", part),
+            ("application/json", format!(r#"{{"_method": "{method}"}}"#)),
+        ] {
+            let key = format!("the-key-of-{method}-{}", body.len());
+            for key in [None, Some(("idempotency-key", &*key))] {
+                let headers = Vec::from_iter([("content-type", media_type), ANN].into_iter().chain(key));
+                let answer = site.ask(request("POST", "/", &headers, body.clone())).await;
+                assert_eq!(answer.status, status, "{media_type} {key:?}");
+            }
+        }
+    }
+    assert_eq!(backend.requests(), 8);
+}
+
+#[tokio::test]
+async fn a_streamed_form_breaks_off_before_a_method_that_is_not_allowed() {
+    let (site, mut backend) = Site::with_mock("methods = ['POST']\nstreaming = true").await;
+    let (sender, body) = long_channel();
+    let answer = site.open(request("POST", "/", &[("content-length", "4116")], body));
+    let mut exchange = backend.next().await;
+    exchange.read_until("start").await;
+    sender.send(Frame::data("&_method=DELETE".into())).unwrap();
+    drop(sender);
+    tokio::select! {
+        rest = exchange.rest() => assert_eq!(rest, b""),
+        () = tokio::time::sleep(std::time::Duration::from_secs(30)) => panic!("the backend has the whole form"),
+    }
+    assert!(!answer.await.unwrap().is_ok_and(|response| response.status().is_success()));
+}
+
+#[test]
+fn a_guarded_folder_that_another_route_would_serve_is_refused() {
+    let folder = folder();
+    let place = |name| folder.path().join(name);
+    std::fs::create_dir_all(place("public/reports/open")).unwrap();
+    std::fs::create_dir(place("linked")).unwrap();
+    std::fs::write(place("public/reports/open/a b.csv"), "").unwrap();
+    std::os::unix::fs::symlink(place("public/reports"), place("linked/all")).unwrap();
+    for (other, exposed) in [
+        ("path = '/static'\nfiles = 'public'", Some("/static/reports/open/a%20b.csv")),
+        ("path = '/static'\nfiles = 'linked'", Some("/static/all/open/a%20b.csv")),
+        ("path = '/static'\nfiles = 'public/reports'", Some("/static/open/a%20b.csv")),
+        ("path = '/static'\nfiles = 'public'\nallow_from = ['11.0.0.0/8']", Some("/static/reports")),
+        ("host = 'a.test'\nfiles = 'public'", Some("/reports/open")),
+        ("files = 'public'", None),
+        ("path = '/static'\nfiles = 'public/reports/open'", None),
+        (&format!("path = '/static'\nfiles = 'public'\n{PRIVATE}"), None),
+    ] {
+        let rules = format!("path = '/reports'\nfiles = 'public/reports'\n{PRIVATE}\n[[route]]\n{other}");
+        let text = format!("{PREAMBLE}{}", one_route(&["http://127.0.0.1:1"], &rules));
+        match (larkwire_edge::Config::parse(&text, folder.path()).err(), exposed) {
+            (Some(error), Some(path)) => assert!(error.to_string().contains(path), "{error}"),
+            (error, exposed) => assert!(error.is_none() && exposed.is_none(), "{other}: {error:?}"),
+        }
+    }
+}
+
+/// A renewal installs the settings of the last reload again, as this does.
+#[tokio::test]
+async fn settings_that_were_read_before_a_backend_was_removed_do_not_bring_it_back() {
+    let (folder, mut old, mut new) = (folder(), Mock::start(), Mock::start());
+    old.always("old");
+    new.always("new");
+    let file = folder.path().join("backends");
+    std::fs::write(&file, format!("{}\n", old.url)).unwrap();
+    let settings = "[pool.main]\nbackends_file = 'backends'\n[[route]]";
+    let site = Site::start_in(folder, settings).await;
+    let earlier = config(site.folder.path(), settings);
+    std::fs::write(&file, format!("{}\n", new.url)).unwrap();
+    let has_gone = async || {
+        !site.admin("/metrics").await.contains(&format!("larkwire_backend_up{{backend=\"{}\"", old.url))
+    };
+    eventually("the old backend gone", has_gone).await;
+    std::fs::remove_file(file).unwrap();
+    site.edge.reload(&earlier).unwrap();
+    assert!(has_gone().await);
+    assert_eq!(site.ask(get("/")).await.body, "new");
 }

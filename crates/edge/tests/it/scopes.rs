@@ -16,8 +16,8 @@ use tempfile::TempDir;
 use crate::support::{KEY, Mock, PAID, SECRET, Site, config, folder, one_route, payment, with};
 use crate::users::{claims, ledger_in, per_user, public_key, token};
 
-pub(crate) const SUB: &str = "user = { jwks = 'JWKS' }";
-pub(crate) const EMAIL: &str = "user = { jwks = 'JWKS', claim = 'email' }";
+pub(crate) const SUB: &str = "user = { jwks = 'JWKS', any_audience = true }";
+pub(crate) const EMAIL: &str = "user = { jwks = 'JWKS', any_audience = true, claim = 'email' }";
 const CHANGES: [(&str, &str); 4] = [("", SUB), (SUB, ""), (SUB, EMAIL), (EMAIL, SUB)];
 const SHARED_SECRET: (&str, &str) = ("x-api-key", "the-key-of-the-app");
 

@@ -606,6 +606,37 @@ async fn a_folders_files_are_served_and_nothing_else_is() {
     assert_eq!(site.client().send(get("/s")).await.unwrap().into_body().bytes(9).await.unwrap(), "home");
 }
 
+#[tokio::test]
+async fn a_file_is_judged_by_its_own_tag_and_by_no_clients_clock() {
+    let public = folder();
+    let (site, _backend) = Site::with_mock(&format!("files = '{}'", public.path().display())).await;
+    let tag = values(&site.ask(get("/cert.pem")).await, "etag")[0].to_owned();
+    let (past, future) = ("Sat, 01 Jan 2000 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT");
+    for (condition, status) in [
+        (("if-match", &*format!("\"other\", {tag}")), 206),
+        (("if-match", "*"), 206),
+        (("if-match", "\"other\""), 412),
+        (("if-match", &format!("W/{tag}")), 412),
+        (("if-unmodified-since", past), 412),
+        (("if-unmodified-since", future), 206),
+        (("if-modified-since", future), 206),
+        (("if-none-match", &tag), 304),
+    ] {
+        let answer = site.ask(with(get("/cert.pem"), &[("range", "bytes=5-"), condition])).await;
+        assert_eq!(answer.status, status, "{condition:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_star_exposes_every_header_to_a_page_with_credentials() {
+    let rules = "cors = { origins = ['https://app.example.com'], credentials = true, expose = ['*'] }";
+    let (site, mut backend) = Site::with_mock(rules).await;
+    let answer = site.send(with(get("/"), &[PAGE]));
+    backend.next().await.respond("HTTP/1.1 200 \r\nx-total: 7\r\ncontent-length: 0\r\n\r\n").await;
+    let exposed = values(&answer.await.unwrap(), "access-control-expose-headers").join(", ");
+    assert!(exposed.split(", ").any(|name| name == "x-total"), "{exposed}");
+}
+
 const BASE: &str = "[pool.api]\nbackends = ['http://127.0.0.1:1']\n[[route]]\nhedge = true\n";
 
 #[test]
@@ -636,6 +667,7 @@ fn a_bad_step_is_refused_with_its_line_and_cause() {
         ("request_headers = { set = { host = 'a' } }", "its pool"),
         ("request_headers = { set = { a = \"b\\r\\nc: d\" } }", "line break"),
         ("request_headers = { set = { a = '${remote_addr}' } }", "no variable"),
+        ("request_headers = { set = { a = '${header.X-Real-IP}' } }", "takes out of every request"),
         ("request_headers = { set = { a = '1', A = '2' } }", "twice"),
         ("request_headers = { set_on_success = { a = '1' } }", "only a response"),
         ("response_headers = { remove = ['larkwire-verdict'] }", "edge's own"),

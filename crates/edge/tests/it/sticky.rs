@@ -74,7 +74,7 @@ async fn a_verified_user_keeps_a_backend_across_addresses_and_tokens() {
     std::fs::write(folder.path().join("jwks.json"), keys.to_string()).unwrap();
     let pool = one_route(
         &backends.each_ref().map(|it| &*it.url),
-        "pool.sticky = true\nuser = { jwks = 'jwks.json' }",
+        "pool.sticky = true\nuser = { jwks = 'jwks.json', any_audience = true }",
     );
     let site = Site::start_in(folder, &format!("forwarded_for_from = ['127.0.0.1']\n{pool}")).await;
     let homes = async |round: u8| {

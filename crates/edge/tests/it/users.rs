@@ -197,7 +197,8 @@ async fn a_key_that_can_verify_nothing_is_skipped_and_a_set_of_only_such_is_refu
         let paid = site.ask(with(payment(), &[("authorization", &token(&issuer, &claims("ann")))])).await;
         assert_eq!(paid.status, 200, "{useless}");
         std::fs::write(site.folder.path().join("jwks.json"), json!({"keys": [useless]}).to_string()).unwrap();
-        let settings = PREAMBLE.to_owned() + &one_route(&[&backend.url], "user = { jwks = 'jwks.json' }");
+        let settings = PREAMBLE.to_owned()
+            + &one_route(&[&backend.url], "user = { jwks = 'jwks.json', any_audience = true }");
         assert!(larkwire_edge::Config::parse(&settings, site.folder.path()).is_err(), "{useless}");
     }
 }

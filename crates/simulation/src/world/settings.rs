@@ -141,7 +141,10 @@ impl Settings {
         let sticky = line_if(self.is_sticky, sticky::POOL_LINES);
         let reports = line_if(rules.has_access_log, "access_log = true\nmetrics_header = 'x-call'");
         let settle_path = line_if(rules.settles, &format!("settle_path = '{SETTLE_PATH}'"));
-        let user = format!("user = {{ jwks = '../{KEY_FILE}'{} }}", gateway::claim_header(rules.steps));
+        let user = format!(
+            "user = {{ jwks = '../{KEY_FILE}', any_audience = true{} }}",
+            gateway::claim_header(rules.steps)
+        );
         let user = |host| line_if(self.checks_user_at(host), &user);
         let [root_steps, tile_steps, payment_steps] =
             ["", "/tiles", "/payments"].map(|path| gateway::route_lines(rules.steps, path));

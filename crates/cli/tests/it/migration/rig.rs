@@ -150,13 +150,14 @@ impl Rig {
     }
 
     async fn start_edge(&self, edge: usize, program: Program) -> anyhow::Result<Process> {
+        let audience = if program == Program::Old { "" } else { ", any_audience = true" };
         let held = "pool = 'held'\npath = '/held'\nrequire_key = true\nrefused_statuses = []";
         let settings = format!(
             "listen = '{}'\ncert = 'cert.pem'\nkey = 'key.pem'\nworkers = 1\ndrain_timeout = '3s'\nledger = {}\n\
              pool.load.backends = ['http://{}']\npool.held.backends = ['http://{}']\n\
              [[route]]\npool = 'load'\n\
              [[route]]\n{held}\n\
-             [[route]]\n{held}\nhost = '{PER_USER}'\nuser = {{ jwks = {}, claim = 'sub' }}",
+             [[route]]\n{held}\nhost = '{PER_USER}'\nuser = {{ jwks = {}, claim = 'sub'{audience} }}",
             self.addresses[edge],
             json!(self.stores),
             self.backend.address(),

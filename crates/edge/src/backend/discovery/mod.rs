@@ -12,6 +12,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -37,6 +38,7 @@ struct Followed<T> {
 struct Known<T> {
     /// The last good one.
     answer: Vec<T>,
+    read_at: Instant,
     /// How the latest try ended, once one has.
     latest: Option<Result<(), String>>,
 }
@@ -55,11 +57,19 @@ impl Sources {
         sources
     }
 
-    /// Names keep their answers.
+    /// Names keep their answers, and so does a file whose list has been read since `config` was.
     pub(super) fn configure(&mut self, config: Arc<PoolConfig>) {
+        let known = self.file.take().zip(self.config.file.as_ref());
         self.file = config.file.as_ref().map(|listed| {
+            let mut answer = (listed.backends.clone(), listed.read_at);
+            if let Some((followed, earlier)) = known
+                && earlier.path == listed.path
+                && followed.known.lock().read_at > listed.read_at
+            {
+                answer = followed.dated_answer();
+            }
             let follow = |report| file::follow(listed.path.clone(), config.settings.clone(), report);
-            Followed::start(listed.path.display().to_string(), listed.backends.clone(), &self.changed, follow)
+            Followed::start(listed.path.display().to_string(), answer, &self.changed, follow)
         });
         let earlier = std::mem::replace(&mut self.config, config);
         if earlier.settings.resolvers != self.config.settings.resolvers {
@@ -108,7 +118,7 @@ impl Sources {
         let resolvers = self.config.settings.resolvers.iter().map(|address| address.0).collect();
         let source = url.to_string();
         let follow = |report| dns::follow(url, resolvers, self.is_urgent.clone(), report);
-        Followed::start(source, answer, &self.changed, follow)
+        Followed::start(source, (answer, Instant::now()), &self.changed, follow)
     }
 }
 
@@ -116,11 +126,11 @@ impl<T: Clone + PartialEq + Send + 'static> Followed<T> {
     /// `follow` is given the function to report each try to.
     fn start<F: Future<Output = ()> + Send + 'static>(
         source: String,
-        answer: Vec<T>,
+        (answer, read_at): (Vec<T>, Instant),
         changed: &Arc<Notify>,
         follow: impl FnOnce(Box<dyn Fn(Result<Vec<T>, String>) + Send>) -> F,
     ) -> Self {
-        let known = Arc::new(Mutex::new(Known { answer, latest: None }));
+        let known = Arc::new(Mutex::new(Known { answer, read_at, latest: None }));
         let shared = known.clone();
         let changed = changed.clone();
         let report = move |outcome| {
@@ -133,6 +143,11 @@ impl<T: Clone + PartialEq + Send + 'static> Followed<T> {
 
     fn answer(&self) -> Vec<T> {
         self.known.lock().answer.clone()
+    }
+
+    fn dated_answer(&self) -> (Vec<T>, Instant) {
+        let known = self.known.lock();
+        (known.answer.clone(), known.read_at)
     }
 
     fn is_failing(&self) -> bool {
@@ -154,7 +169,10 @@ impl<T: PartialEq> Known<T> {
         if is_news && outcome.as_ref().is_ok_and(Vec::is_empty) {
             tracing::warn!(source, "no backend is listed there");
         }
-        self.latest = Some(outcome.map(|answer| self.answer = answer));
+        self.latest = Some(outcome.map(|answer| {
+            self.answer = answer;
+            self.read_at = Instant::now();
+        }));
         is_news
     }
 }

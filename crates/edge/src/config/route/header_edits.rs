@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 
-use crate::config::template::{self, Piece};
+use crate::config::template::{self, Piece, Variable};
 use crate::config::values::Header;
 use crate::headers::may_be_read_as;
 
@@ -59,6 +59,16 @@ impl HeaderEdits {
     /// Those of the headers that it may take out.
     pub(crate) fn replaced(&self) -> impl Iterator<Item = &Editable> {
         self.remove.iter().chain(self.set.names()).chain(self.set_on_success.names())
+    }
+
+    /// The headers of the request that its values refer to.
+    pub(super) fn quoted(&self) -> impl Iterator<Item = &str> {
+        let values = [&self.set, &self.set_on_success, &self.add, &self.default];
+        let pieces = values.into_iter().flat_map(|values| &values.0).flat_map(|(_, value)| &value.0);
+        pieces.filter_map(|piece| match piece {
+            Piece::Variable(Variable::Header(name)) => Some(name.as_str()),
+            Piece::Variable(_) | Piece::Text(_) => None,
+        })
     }
 
     pub(crate) fn names(&self) -> impl Iterator<Item = &Editable> {

@@ -19,6 +19,11 @@ impl Methods {
         self.0.iter().any(|method| method.as_str().as_bytes() == name)
     }
 
+    /// For a method that a request names in place of its own, whose case backends ignore.
+    pub(crate) fn has_override(&self, name: &str) -> bool {
+        self.names().any(|own| own.eq_ignore_ascii_case(name))
+    }
+
     pub(crate) fn names(&self) -> impl Iterator<Item = &str> {
         self.0.iter().map(Method::as_str)
     }

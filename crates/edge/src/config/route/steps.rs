@@ -14,6 +14,7 @@ use super::header_edits::{Editable, HeaderEdits, Values};
 use super::methods::Methods;
 use crate::config::front::Networks;
 use crate::config::values::{Header, Prefix};
+use crate::headers;
 
 concern! {
     struct StepSettings {
@@ -109,6 +110,12 @@ impl StepSettings {
         }
         if self.request_headers.as_ref().is_some_and(|edits| !edits.set_on_success.0.is_empty()) {
             return Err(("request_headers", "only a response has `set_on_success`"));
+        }
+        let mut quoted = self.request_headers.iter().flat_map(|edits| edits.quoted());
+        if quoted.any(|name| headers::stops_in_request(name.as_bytes())) {
+            let cause = "a variable names a header that the edge takes out of every request, such as `x-forwarded-for`, \
+                         `x-real-ip` or `host`: write `${client_ip}` or `${host}`, or the value itself";
+            return Err(("request_headers", cause));
         }
         let mut removed = self.response_headers.iter().flat_map(|edits| &edits.remove);
         if removed.any(|name| name.as_str() == "content-encoding") {
