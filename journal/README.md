@@ -157,6 +157,7 @@ They have a ★ in the tables below.
 | [resolving-names](resolving-names.md) | Why are backends' names not left to `getaddrinfo`? |
 | ★ [one-way-take-over](one-way-take-over.md) | How does a take-over let open work finish? |
 | [last-word](last-word.md) | How does a browser hear of a write that breaks off? |
+| [cache-terms](cache-terms.md) | How do purges, reloads and late writes hold at once, at any size? |
 | [real-origins](real-origins.md) | How is an origin cached that sends no `public`, or takes a token in its URLs? |
 | [purge-list](purge-list.md) | How does one purge reach every edge, and one that was away? |
 | [city-cache](city-cache.md) | How do a city's edges share a cache, and why not through a shield? |

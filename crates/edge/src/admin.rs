@@ -20,8 +20,7 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::backend::Health;
-use crate::cache::Scope;
-use crate::config::host_name;
+use crate::cache::{Scope, is_prefix, purged_host};
 use crate::log::Log;
 use crate::metrics::Snapshot;
 use crate::running::Running;
@@ -147,11 +146,13 @@ fn purge_scope(query: &str) -> Option<Scope> {
         let value: Vec<u8> = percent_encoding::percent_decode_str(value).collect();
         match name {
             "prefix" if scope.prefix.is_empty() => scope.prefix = value,
-            "host" if scope.host.is_none() => scope.host = Some(host_name(&value.try_into().ok()?).into()),
+            "host" if scope.host.is_none() => {
+                scope.host = Some(purged_host(str::from_utf8(&value).ok()?).ok()?)
+            }
             _ => return None,
         }
     }
-    (scope.prefix.starts_with(b"/") && !scope.prefix.ends_with(b"*")).then_some(scope)
+    is_prefix(&scope.prefix).then_some(scope)
 }
 
 async fn metrics(edge: &Running) -> String {

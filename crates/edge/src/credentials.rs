@@ -25,6 +25,17 @@ pub(crate) fn are_in(head: &Head, rules: &RouteSettings) -> bool {
         || parameters.any(|(name, _)| is_credential(name.as_bytes()))
 }
 
+/// Adds to `text` each setting by which a request that has credentials under other settings may count as having none.
+pub(crate) fn spell(rules: &RouteSettings, text: &mut Vec<u8>) {
+    let payments = &rules.payments;
+    let ignored = payments.ignored_headers.iter().map(|name| (b'-', name));
+    let listed = payments.credential_headers.iter().chain(&payments.caller_headers).flatten();
+    for (sign, name) in ignored.chain(listed.map(|name| (b'+', name))) {
+        text.extend([b' ', sign]);
+        text.extend_from_slice(name.as_str().as_bytes());
+    }
+}
+
 /// What browsers, libraries and tracers write by themselves.
 fn names_nobody(name: &[u8]) -> bool {
     matches!(

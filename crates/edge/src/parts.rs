@@ -175,7 +175,7 @@ impl Parts {
     /// Gives each worker its own routes and connections, over backends that all of them share.
     pub(crate) fn install_routes(&self, config: &Config) {
         let Self { workers, backends, rate_limits, disk, metrics, .. } = self;
-        self.cache.set_routes(config.prefix_routes());
+        self.cache.set_routes(config);
         let backends = config.pools.iter().map(|(name, pool)| {
             (name.as_str(), backends.configure(name, pool, &metrics.backends, workers.len()))
         });

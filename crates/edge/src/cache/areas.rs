@@ -6,23 +6,27 @@
 use std::cmp::Reverse;
 use std::sync::{Arc, Weak};
 
+use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::key::{Key, Name, Scope};
+use super::key::{Matcher, Name, Scope, Url};
 use super::record::{AreaRecord, Handover};
-use crate::config::RouteSettings;
+use crate::config::{CacheSettings, RouteSettings};
 
 /// After more purges during one take-over, all of the snapshot counts as outdated.
 const MOST_PURGES: usize = 256;
 
 #[derive(Default)]
-pub(super) struct Writes(Mutex<State>);
+pub(super) struct Writes {
+    /// It changes only under the lock, which a write does not take.
+    areas: ArcSwap<Areas>,
+    state: Mutex<State>,
+}
 
 #[derive(Default)]
 struct State {
-    areas: Arc<Areas>,
-    /// That, and those before it.
+    /// The present list of areas, and those before it.
     lists: Vec<Weak<Areas>>,
     /// The latest snapshot's, unless too much has changed since it began.
     snapshot: Option<Snapshot>,
@@ -34,7 +38,7 @@ pub(super) struct Areas(Vec<Arc<Area>>);
 
 pub(super) struct Area {
     scope: Scope,
-    covers: Box<dyn Fn(&Name) -> bool + Send + Sync>,
+    covers: Matcher,
     is_cached: bool,
     usage: watch::Sender<Usage>,
     /// The lists, from before reloads, in which some of its names had another area. Each lives while a write that began
@@ -67,16 +71,13 @@ pub(super) struct Permit {
 
 impl Writes {
     pub(super) fn set_routes<'a>(&self, routes: impl Iterator<Item = &'a RouteSettings>) {
-        let mut scopes = Vec::from_iter(routes.map(|route| {
-            let host = route.host.as_ref().map(|host| host.as_str()).filter(|host| !host.contains('*'));
-            (Scope { host: host.map(Into::into), prefix: route.path.as_bytes().into() }, route.caching.cache)
-        }));
+        let mut scopes = Vec::from_iter(routes.map(|route| (Scope::of_route(route), route.caching.cache)));
         scopes.sort_by_key(|(scope, is_cached)| {
             Reverse((scope.host.is_some(), scope.prefix.len(), *is_cached))
         });
-        let mut state = self.0.lock();
-        let is_same = state
-            .areas
+        let mut state = self.state.lock();
+        let before = self.areas.load_full();
+        let is_same = before
             .0
             .iter()
             .map(|area| (&area.scope, area.is_cached))
@@ -84,7 +85,6 @@ impl Writes {
         if is_same || state.frozen.is_some() {
             return;
         }
-        let before = state.areas.clone();
         let removed =
             Vec::from_iter(before.0.iter().filter(|old| scopes.iter().all(|(scope, _)| *scope != old.scope)));
         let areas = scopes.into_iter().map(|(scope, is_cached)| {
@@ -97,8 +97,9 @@ impl Writes {
             }
             area
         });
-        state.areas = Arc::new(Areas(areas.collect()));
-        let list = Arc::downgrade(&state.areas);
+        let areas = Arc::new(Areas(areas.collect()));
+        let list = Arc::downgrade(&areas);
+        self.areas.store(areas);
         state.lists.retain(|list| list.strong_count() > 0);
         state.lists.push(list);
         state.snapshot = None;
@@ -106,7 +107,7 @@ impl Writes {
 
     /// Whether an old edge with these `areas` cached just what this one does, and had no write there.
     pub(super) fn are_unchanged_in(&self, areas: &Areas) -> bool {
-        let own = self.0.lock().areas.clone();
+        let own = self.areas.load_full();
         let is_same = |(own, old): (&Arc<Area>, &Arc<Area>)| {
             own.scope == old.scope && own.is_cached == old.is_cached && !old.is_written()
         };
@@ -114,10 +115,10 @@ impl Writes {
     }
 
     /// `None` if a new edge may already store there.
-    pub(super) fn begin(&self, target: &Key) -> Option<Permit> {
-        let areas = self.0.lock().areas.clone();
+    pub(super) fn begin(&self, url: &Url) -> Option<Permit> {
+        let areas = self.areas.load_full();
         let has_cache = areas.0.iter().any(|area| area.is_cached);
-        let area = if has_cache { areas.cached(&target.name()).cloned() } else { None };
+        let area = if has_cache { areas.cached(&url.name(&CacheSettings::default())).cloned() } else { None };
         let open = |usage: &mut Usage| {
             usage.open += usize::from(!usage.is_closed);
             !usage.is_closed
@@ -130,7 +131,7 @@ impl Writes {
 
     /// Call it once the purge is done. It is `false` if this edge has yielded, so that the new one has not heard of it.
     pub(super) fn note_purge(&self, scope: Scope) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.snapshot.take_if(|snapshot| snapshot.purged.len() == MOST_PURGES);
         if let Some(snapshot) = &mut state.snapshot {
             snapshot.purged.push(scope);
@@ -140,23 +141,24 @@ impl Writes {
 
     /// `None` once it is frozen.
     pub(super) fn begin_snapshot(&self) -> Option<Snapshot> {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.frozen.is_some() {
             return None;
         }
-        let included = state.areas.0.iter().filter(|area| area.knows_its_writes() && !area.is_written());
+        let areas = self.areas.load_full();
+        let included = areas.0.iter().filter(|area| area.knows_its_writes() && !area.is_written());
         let included = included.cloned().collect();
-        state.snapshot = Some(Snapshot { included, areas: state.areas.clone(), purged: Vec::new() });
+        state.snapshot = Some(Snapshot { included, areas, purged: Vec::new() });
         state.snapshot.clone()
     }
 
     pub(super) fn freeze(&self) -> Handover {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if let Some(handover) = &state.frozen {
             return handover.clone();
         }
         let mut handover = Handover::default();
-        for area in &state.areas.0 {
+        for area in &self.areas.load().0 {
             area.usage.send_modify(|usage| {
                 usage.is_written |= usage.open > 0;
                 usage.is_closed = !usage.is_written;
@@ -178,8 +180,8 @@ impl Writes {
     }
 
     pub(super) async fn end_cached(&self) {
-        debug_assert!(self.0.lock().frozen.is_some(), "only an edge that has yielded refuses writes");
-        let areas = self.0.lock().areas.clone();
+        debug_assert!(self.state.lock().frozen.is_some(), "only an edge that has yielded refuses writes");
+        let areas = self.areas.load_full();
         areas.0.iter().for_each(|area| area.usage.send_modify(|usage| usage.is_closed = true));
         for area in &areas.0 {
             _ = area.usage.subscribe().wait_for(|usage| usage.open == 0).await;
@@ -201,13 +203,7 @@ impl Areas {
 impl Area {
     fn new(scope: Scope, is_cached: bool, is_written: bool) -> Arc<Self> {
         let usage = watch::Sender::new(Usage { is_written, ..Usage::default() });
-        Arc::new(Self {
-            covers: Box::new(scope.matcher()),
-            scope,
-            is_cached,
-            usage,
-            earlier: Mutex::default(),
-        })
+        Arc::new(Self { covers: scope.matcher(), scope, is_cached, usage, earlier: Mutex::default() })
     }
 
     /// Whether every open write to one of its names is counted in its usage.
@@ -257,16 +253,15 @@ mod tests {
         writes.set_routes(routes.iter().map(read).collect::<Vec<RouteSettings>>().iter());
     }
 
-    fn key(path: &str) -> Key {
-        let head = Head::bare(Method::PUT, format!("https://a.test{path}").parse().unwrap());
-        Key::in_pool(&head, "main", &RouteSettings::default().caching)
+    fn url(path: &str) -> Url {
+        Url::of(&Head::bare(Method::PUT, format!("https://a.test{path}").parse().unwrap()))
     }
 
     #[test]
     fn a_write_from_before_a_reload_holds_back_only_the_routes_that_it_could_be_on() {
         let writes = Writes::default();
         route(&writes, &[("/", false), ("/tiles", true), ("/maps", true), ("/maps/edit", false)]);
-        let _open = writes.begin(&key("/maps/edit/1")).unwrap();
+        let _open = writes.begin(&url("/maps/edit/1")).unwrap();
         route(&writes, &[("/", false), ("/tiles", true), ("/maps", true), ("/other", false)]);
         route(
             &writes,
@@ -275,7 +270,7 @@ mod tests {
         let snapshot = writes.begin_snapshot().unwrap();
         let told = Areas::from_records(writes.freeze().areas);
         for (path, is_free) in [("/tiles/1", true), ("/maps/edit/1", false), ("/fonts/1", false)] {
-            let name = key(path).name();
+            let name = url(path).name(&CacheSettings::default());
             assert_eq!([snapshot.includes(&name), told.cached(&name).is_some()], [is_free; 2], "{path}");
         }
     }

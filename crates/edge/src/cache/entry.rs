@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::narrow::{narrow, opaque_tag};
 use super::packings::Packings;
-use super::policy::{Arrival, Ground, Policy, Terms};
+use super::policy::{Arrival, Ground, Policy, Terms, codings};
 use super::record::Record;
 use super::room::{Charge, Full, Room};
 use super::wish::{Extent, Wish};
@@ -45,6 +45,8 @@ pub(super) struct Entry {
     packings: OnceLock<Arc<Packings>>,
     /// The origin was asked for that body at this time or later, if that is known. A 304 does not move it.
     fetched: Option<Instant>,
+    /// When the origin was asked, if the response may change unseen. It then serves only requests that had come by then.
+    provisional: Option<Instant>,
     policy: Policy,
     arrived: Instant,
     charge: Charge,
@@ -76,7 +78,18 @@ impl SharedHead {
             return None;
         }
         let packings = OnceLock::new();
-        Some(Entry { status, head: Arc::new(head), ages, body, packings, fetched, policy, arrived, charge })
+        Some(Entry {
+            status,
+            head: Arc::new(head),
+            ages,
+            body,
+            packings,
+            fetched,
+            provisional: None,
+            policy,
+            arrived,
+            charge,
+        })
     }
 }
 
@@ -121,10 +134,20 @@ impl Entry {
         &self.body
     }
 
-    /// Whether `text` stands as it is in a field or in the body.
-    pub(super) fn contains(&self, text: &[u8]) -> bool {
-        let mut parts = self.fields().iter().map(|field| &field.value).chain([&self.body]);
-        parts.any(|part| memchr::memmem::find(part, text).is_some())
+    pub(super) fn values(&self) -> impl Iterator<Item = &[u8]> {
+        self.fields().iter().map(|field| &field.value[..])
+    }
+
+    pub(super) fn codings(&self) -> impl Iterator<Item = &[u8]> {
+        codings(self.fields())
+    }
+
+    pub(super) fn provisional(self, asked: Instant) -> Self {
+        Self { provisional: Some(asked), ..self }
+    }
+
+    pub(super) fn is_provisional(&self) -> bool {
+        self.provisional.is_some()
     }
 
     pub(super) fn packings(&self) -> &Arc<Packings> {
@@ -146,6 +169,9 @@ impl Entry {
 
     /// Its age, if both its backend and the request let it be used on this ground.
     pub(super) fn age_if_usable(&self, wish: &Wish, ground: Ground) -> Option<Duration> {
+        if self.provisional.is_some_and(|asked| wish.came.is_none_or(|came| asked < came)) {
+            return None;
+        }
         let policy = self.policy();
         let age = policy.age_after(self.arrived.elapsed());
         let lasts = wish.min_fresh.is_none_or(|more| policy.allows(Ground::Fresh, age + more));
@@ -179,6 +205,10 @@ impl Entry {
 
     /// The field that asks a backend whether this is still its response (RFC 9111 section 4.3.1).
     pub(super) fn condition(&self) -> Option<(&'static [u8], &[u8])> {
+        // An origin ignores conditions unless it would answer with a success (RFC 9110 section 13.2.1).
+        if !self.status.is_success() {
+            return None;
+        }
         match (self.fields().only("etag"), self.fields().only("last-modified")) {
             (Some(tag), _) => Some((b"if-none-match", tag)),
             (None, Some(modified)) => Some((b"if-modified-since", modified)),

@@ -18,6 +18,8 @@ use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};
 use super::narrow::begins_within;
 use super::policy::{Arrival, Policy, Terms, shareable_news};
+use super::rights;
+use super::room::{Full, Room};
 use super::store::{Found, Ticket};
 use super::terms::terms;
 use super::wish::{Extent, narrows};
@@ -164,6 +166,9 @@ impl Fetch {
                     let reply = ready!(call.poll(cx, now, &self.request, &*self.route));
                     let arrival = Arrival { time: SystemTime::now(), delay: now - *sent };
                     self.stage = Stage::Ended;
+                    if reply.as_ref().map_or(true, |reply| is_failure(reply.status)) {
+                        self.ticket.end_as(rights::Ending::Failed);
+                    }
                     let outcome = match reply {
                         Ok(reply) => self.take(reply, arrival, now),
                         Err(refusal) => Some(Err(refusal)),
@@ -199,13 +204,16 @@ impl Fetch {
         {
             return Some(self.confirm(stale, &reply.fields, arrival));
         }
-        let shared = match reply.ending {
-            Ending::Framed => self.shared_head(reply.status, &reply.fields, arrival),
+        let policy = match reply.ending {
+            Ending::Framed => Policy::of(reply.status, &reply.fields, arrival, self.terms()),
             // It would look whole if it were cut short.
             Ending::ByClose => None,
         };
-        match shared {
-            Some(shared) => self.store(shared, reply, arrival, now),
+        match policy {
+            Some(policy) => match SharedHead::new(reply.status, &reply.fields, policy, self.room()) {
+                Ok(shared) => self.store(shared, reply, arrival, now),
+                Err(Full) => Some(Ok(self.pass(reply.into()))),
+            },
             None if self.is_part_of_what_can_be_stored(&reply, arrival) => {
                 self.ticket.put_storable();
                 Some(Ok(self.pass(reply.into())))
@@ -231,39 +239,44 @@ impl Fetch {
         };
         let status = stale.status();
         let own = stale.updated(&own_fields);
-        if Policy::of(status, &own, arrival, self.terms()).is_some()
-            && let Some(head) =
-                self.shared_head(status, &stale.updated(&shareable_news(&own_fields, self.terms())), arrival)
-        {
-            let entry = head.with_body(stale.body().clone(), None).ok_or(Refusal::BACKEND_FAILED)?;
-            return Ok(Fetched::Confirmed { entry: self.put_entry(entry.succeeding(stale)), own_fields });
-        }
-        Ok(self.pass_unshared(Outgoing::new(ResponseHead::new(status, own), stale.body().clone())))
+        let shared = stale.updated(&shareable_news(&own_fields, self.terms()));
+        let is_shareable = Policy::of(status, &own, arrival, self.terms()).is_some();
+        let unstored = || Outgoing::new(ResponseHead::new(status, own), stale.body().clone());
+        let policy = match Policy::of(status, &shared, arrival, self.terms()) {
+            Some(policy) if is_shareable => policy,
+            _ => return Ok(self.pass_unshared(unstored())),
+        };
+        let Ok(head) = SharedHead::new(status, &shared, policy, self.room()) else {
+            return Ok(self.pass(unstored()));
+        };
+        let entry = head.with_body(stale.body().clone(), None).ok_or(Refusal::BACKEND_FAILED)?;
+        Ok(Fetched::Confirmed { entry: self.put_entry(entry.succeeding(stale)), own_fields })
     }
 
     /// A body that came with its head becomes the entry as it is. `None` if it has begun a fill.
     fn store(&mut self, shared: SharedHead, reply: Reply, arrival: Arrival, now: Instant) -> Option<Outcome> {
         let most_bytes = self.ticket.store().most_body_bytes();
-        let room = self.ticket.store().room();
+        let room = self.room();
         let length = reply.fields.content_length();
         let mut own = ResponseHead::new(reply.status, reply.fields);
         let download = match reply.body {
             ReplyBody::Coming(download) => download,
+            ReplyBody::Whole(body) if body.len() > most_bytes => {
+                return Some(Ok(self.pass_unshared(Outgoing::new(own, body))));
+            }
             ReplyBody::Whole(body) => {
-                let kept = if body.len() <= most_bytes { room.adopt(body) } else { Err(body) };
-                return Some(match kept {
+                return Some(match room.adopt(body) {
                     Ok(body) => self.put(shared, body).map(Fetched::New),
-                    Err(body) => Ok(self.pass_unshared(Outgoing::new(own, body))),
+                    Err(body) => Ok(self.pass(Outgoing::new(own, body))),
                 });
             }
         };
         own.timeouts = Some(download.timeouts());
-        let kept = match usize::try_from(length.unwrap_or(0)) {
-            Ok(length) if length <= most_bytes => room.keep(length).ok(),
-            _ => None,
-        };
-        let Some(kept) = kept else {
+        if length.is_some_and(|length| length > most_bytes as u64) {
             return Some(Ok(self.pass_unshared(Outgoing::new(own, download.into_body()))));
+        }
+        let Ok(kept) = room.keep(length.unwrap_or(0) as usize) else {
+            return Some(Ok(self.pass(Outgoing::new(own, download.into_body()))));
         };
         if length.is_some()
             && let Some(reservation) = &self.request.reservation
@@ -283,9 +296,14 @@ impl Fetch {
     fn end_fill(&self, mut filling: Filling, filled: Filled) -> Option<Outcome> {
         match filled {
             Filled::Whole(body) => Some(self.put(filling.shared, body).map(Fetched::New)),
-            Filled::Broken => Some(Err(Refusal::BACKEND_FAILED)),
-            Filled::Unkept => {
-                self.ticket.put_unshared();
+            Filled::Broken => {
+                self.ticket.end_as(rights::Ending::Failed);
+                Some(Err(Refusal::BACKEND_FAILED))
+            }
+            Filled::Unfit | Filled::NoRoom => {
+                if matches!(filled, Filled::Unfit) {
+                    self.ticket.put_unshared();
+                }
                 self.is_attended.then(|| Ok(self.pass(filling.follow(&self.ticket))))
             }
         }
@@ -295,9 +313,8 @@ impl Fetch {
         terms(&self.request, &self.route.rules.caching)
     }
 
-    fn shared_head(&self, status: StatusCode, fields: &[Field], arrival: Arrival) -> Option<SharedHead> {
-        let policy = Policy::of(status, fields, arrival, self.terms())?;
-        SharedHead::new(status, fields, policy, self.ticket.store().room()).ok()
+    fn room(&self) -> &Arc<Room> {
+        self.ticket.store().room()
     }
 
     fn put(&self, head: SharedHead, body: Bytes) -> Result<Arc<Entry>, Refusal> {
@@ -305,9 +322,7 @@ impl Fetch {
     }
 
     fn put_entry(&self, entry: Entry) -> Arc<Entry> {
-        let entry = Arc::new(entry);
-        self.ticket.put(&self.request, &self.route, entry.clone());
-        entry
+        self.ticket.put(&self.request, &self.route, entry)
     }
 
     fn pass_unshared(&self, response: Outgoing) -> Fetched {
@@ -331,6 +346,11 @@ impl Fetch {
         };
         fetched(response.map_body(|body| Body::new(body.map_err(hold))))
     }
+}
+
+/// RFC 5861 section 4.
+pub(super) fn is_failure(status: StatusCode) -> bool {
+    matches!(status.as_u16(), 500 | 502..=504)
 }
 
 /// Whether the whole response is to be asked for, without the client's range and conditions.

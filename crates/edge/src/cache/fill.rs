@@ -30,8 +30,10 @@ pub(super) struct Fill {
 /// How a fill ended.
 pub(super) enum Filled {
     Whole(Bytes),
-    /// It is too long, found no room, or has trailers. A reader still gets all of it.
-    Unkept,
+    /// It is too long, or has trailers. A reader still gets all of it.
+    Unfit,
+    /// The same, though the next may be kept.
+    NoRoom,
     Broken,
 }
 
@@ -80,7 +82,7 @@ impl Fill {
         let Stage::Growing(mut kept) = progress.take() else {
             unreachable!("it grows while it has a source")
         };
-        let rest = loop {
+        let (rest, filled) = loop {
             match source.poll_fill(cx, now, kept.block()) {
                 Poll::Pending => {
                     progress.stage = Stage::Growing(kept);
@@ -93,16 +95,19 @@ impl Fill {
                     return Poll::Ready(Filled::Whole(whole));
                 }
                 Poll::Ready(Ok(backend::Filled::Full)) if kept.grow(self.most_bytes).is_ok() => {}
-                Poll::Ready(Ok(backend::Filled::Full)) => break source.into_body(),
+                Poll::Ready(Ok(backend::Filled::Full)) => {
+                    let is_too_long = kept.as_ref().len() >= self.most_bytes;
+                    break (source.into_body(), if is_too_long { Filled::Unfit } else { Filled::NoRoom });
+                }
                 Poll::Ready(Ok(backend::Filled::Trailers(trailers))) => {
                     let frame = Ok::<_, BoxError>(Frame::<Bytes>::trailers(trailers));
-                    break Body::new(StreamBody::new(stream::iter([frame])));
+                    break (Body::new(StreamBody::new(stream::iter([frame]))), Filled::Unfit);
                 }
                 Poll::Ready(Err(_)) => return Poll::Ready(Filled::Broken),
             }
         };
         progress.stage = Stage::Ended { start: kept.into_bytes(), rest };
-        Poll::Ready(Filled::Unkept)
+        Poll::Ready(filled)
     }
 }
 

@@ -49,14 +49,31 @@ impl Index {
         keys.range((name.clone(), 0)..=(name.clone(), u64::MAX)).map(|(_, key)| key.clone()).collect()
     }
 
-    /// Shows each key whose target is in `scope` to `visit`, on any host, and holds no lock meanwhile.
+    /// Shows each key in `scope` to `visit`, and holds no lock meanwhile.
     pub(super) fn visit(&self, scope: &Scope, mut visit: impl FnMut(&Name, &Key)) {
+        if let Some(host) = &scope.host {
+            return self.visit_host(&host.to_ascii_lowercase(), scope, &mut visit);
+        }
+        let mut next = self.first_host_from(String::new());
+        while let Some(host) = next {
+            self.visit_host(&host, scope, &mut visit);
+            next = self.first_host_from(host + "\0");
+        }
+    }
+
+    fn first_host_from(&self, least: String) -> Option<String> {
+        let keys = self.keys.lock();
+        let ((name, _), _) = keys.range((Arc::new(Name::first_of(least)), 0)..).next()?;
+        Some(name.host().into())
+    }
+
+    fn visit_host(&self, host: &str, scope: &Scope, visit: &mut impl FnMut(&Name, &Key)) {
         for stretch in scope.stretches() {
-            let mut after = (Arc::new(stretch.first()), 0);
+            let mut after = (Arc::new(stretch.first(host)), 0);
             loop {
                 let keys = self.keys.lock();
-                let within =
-                    keys.range((Excluded(&after), Unbounded)).take_while(|(place, _)| stretch.has(&place.0));
+                let later = keys.range((Excluded(&after), Unbounded));
+                let within = later.take_while(|((name, _), _)| name.host() == host && stretch.has(name));
                 let batch =
                     Vec::from_iter(within.take(BATCH).map(|(place, key)| (place.clone(), key.clone())));
                 drop(keys);
@@ -67,6 +84,17 @@ impl Index {
                 }
             }
         }
+    }
+}
+
+impl Listing {
+    pub(super) fn name(&self) -> &Name {
+        &self.place.0
+    }
+
+    /// A later slot has a higher one.
+    pub(super) fn id(&self) -> u64 {
+        self.place.1
     }
 }
 

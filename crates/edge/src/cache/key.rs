@@ -7,7 +7,7 @@ use http::uri::Authority;
 use larkwire_runtime::safeguard::Safeguard;
 
 use super::terms;
-use crate::config::{CacheSettings, host_name};
+use crate::config::{CacheSettings, RouteSettings, host_name};
 use crate::head::Head;
 use crate::headers::may_be_read_as;
 use crate::paths::{loose_segments, unescape};
@@ -33,11 +33,24 @@ pub(super) struct Vary {
 /// What all spellings of a resource have in common, in every pool.
 #[derive(Hash, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Name {
-    target: Vec<u8>,
     host: String,
+    target: Vec<u8>,
 }
 
-/// Names that lie side by side in their order: those with this target, or all whose targets begin with it.
+/// What a request names, as it spells it.
+pub(super) struct Url {
+    host: Option<Authority>,
+    target: Vec<u8>,
+}
+
+/// Whether a name is in a scope.
+pub(super) type Matcher = Box<dyn Fn(&Name) -> bool + Send + Sync>;
+
+/// The same on every edge and in every release: FNV-1a, and then the last step of SplitMix64.
+#[derive(Clone, Copy)]
+struct StableHasher(u64);
+
+/// Names of one host that lie side by side in their order: those with this target, or all whose targets begin with it.
 pub(super) enum Stretch {
     Exactly(Vec<u8>),
     From(Vec<u8>),
@@ -54,12 +67,10 @@ pub(crate) struct Scope {
 
 impl Key {
     pub(super) fn new(head: &Head, route: &Route) -> Self {
-        Self::in_pool(head, &route.origin, &route.rules.caching)
-    }
-
-    pub(super) fn in_pool(head: &Head, pool: &str, rules: &CacheSettings) -> Self {
+        let rules = &route.rules;
         let host = head.uri.authority().map_or("", Authority::as_str);
-        let mut text = [host.as_bytes(), &terms::target(head, rules), pool.as_bytes()].join(&END);
+        let target = terms::without(head.target(), &rules.caching);
+        let mut text = [host.as_bytes(), &target, route.origin.as_bytes()].join(&END);
         terms::spell(head, rules, &mut text);
         Self { resource_bytes: text.len(), text }
     }
@@ -109,26 +120,73 @@ impl Key {
     pub(super) fn name(&self) -> Name {
         let mut parts = self.text.split(|&byte| byte == END);
         let host = Authority::try_from(parts.next().unwrap_or_default());
-        Name {
-            host: host.map(|host| host_name(&host).to_ascii_lowercase()).unwrap_or_default(),
-            target: fold(parts.next().unwrap_or_default()),
-        }
+        Name::new(host.ok().as_ref(), parts.next().unwrap_or_default())
+    }
+}
+
+impl Url {
+    pub(super) fn of(head: &Head) -> Self {
+        Self { host: head.uri.authority().cloned(), target: head.target().into() }
+    }
+
+    /// On a route with these `rules`.
+    pub(super) fn name(&self, rules: &CacheSettings) -> Name {
+        Name::new(self.host.as_ref(), &terms::without(&self.target, rules))
     }
 }
 
 impl Name {
-    pub(super) fn target(&self) -> &[u8] {
-        &self.target
+    fn new(host: Option<&Authority>, target: &[u8]) -> Self {
+        Self {
+            host: host.map(|host| host_name(host).to_ascii_lowercase()).unwrap_or_default(),
+            target: fold(target),
+        }
     }
 
-    /// The [folded](Scope::folded) prefix of each scope that has it.
-    pub(super) fn prefixes(&self) -> impl Iterator<Item = &[u8]> {
-        let cuts = (0..=self.target.len()).map(|at| self.target.split_at(at));
-        cuts.filter(|(prefix, rest)| is_whole(prefix, rest)).map(|(prefix, _)| prefix)
+    /// It comes before every other name of its host.
+    pub(super) fn first_of(host: String) -> Self {
+        Self { host, target: Vec::new() }
+    }
+
+    pub(super) fn host(&self) -> &str {
+        &self.host
+    }
+
+    /// Stands for this name alone.
+    pub(super) fn own_mark(&self) -> u64 {
+        !on_host(stable_hash(&self.target), stable_hash(self.host.as_bytes()))
+    }
+
+    /// The [mark](Scope::mark) of each scope that has it, and whose folded prefix has at most `longest` bytes.
+    pub(super) fn scope_marks(&self, longest: usize) -> impl Iterator<Item = u64> {
+        let host = stable_hash(self.host.as_bytes());
+        let mut hasher = StableHasher::START;
+        let prefixes = (0..=self.target.len().min(longest)).filter_map(move |at| {
+            let (prefix, rest) = self.target.split_at(at);
+            hasher = prefix.last().into_iter().fold(hasher, StableHasher::step);
+            is_whole(prefix, rest).then(|| hasher.finish())
+        });
+        prefixes.flat_map(move |prefix| [prefix, on_host(prefix, host)])
     }
 }
 
 impl Scope {
+    /// It has at least the route's names.
+    pub(super) fn of_route(route: &RouteSettings) -> Self {
+        let host = route.host.as_ref().map(|host| host.as_str()).filter(|host| !host.contains('*'));
+        let path = route.exact_path.as_deref().unwrap_or(&route.path);
+        Self { host: host.map(Into::into), prefix: path.as_bytes().into() }
+    }
+
+    /// The same on every edge. Two scopes whose marks collide merely purge each other.
+    pub(super) fn mark(&self) -> u64 {
+        let prefix = stable_hash(&self.folded());
+        match &self.host {
+            Some(host) => on_host(prefix, stable_hash(host.to_ascii_lowercase().as_bytes())),
+            None => prefix,
+        }
+    }
+
     pub(super) fn folded(&self) -> Vec<u8> {
         fold(&self.prefix)
     }
@@ -154,22 +212,21 @@ impl Scope {
         own.starts_with(&others) || others.starts_with(&own)
     }
 
-    /// Gives the test of whether a name is in it.
-    pub(super) fn matcher(&self) -> impl Fn(&Name) -> bool + Send + Sync + use<> {
+    pub(super) fn matcher(&self) -> Matcher {
         let host = self.host.clone();
         let prefix = fold(&self.prefix);
-        move |name| {
+        Box::new(move |name| {
             let Some(rest) = name.target.strip_prefix(&prefix[..]) else { return false };
             is_whole(&prefix, rest) && host.as_ref().is_none_or(|host| host.eq_ignore_ascii_case(&name.host))
-        }
+        })
     }
 }
 
 impl Stretch {
     /// None of its names comes before this.
-    pub(super) fn first(&self) -> Name {
+    pub(super) fn first(&self, host: &str) -> Name {
         let (Self::Exactly(target) | Self::From(target)) = self;
-        Name { target: target.clone(), host: String::new() }
+        Name { host: host.into(), target: target.clone() }
     }
 
     pub(super) fn has(&self, name: &Name) -> bool {
@@ -180,13 +237,26 @@ impl Stretch {
     }
 }
 
-/// The same on every edge and in every release: FNV-1a, and then the last step of SplitMix64.
+impl StableHasher {
+    const START: Self = Self(0xcbf2_9ce4_8422_2325);
+
+    fn step(self, byte: &u8) -> Self {
+        Self((self.0 ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3))
+    }
+
+    fn finish(self) -> u64 {
+        let hash = (self.0 ^ self.0 >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+        hash ^ hash >> 31
+    }
+}
+
 pub(super) fn stable_hash(bytes: &[u8]) -> u64 {
-    let step = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
-    let hash = bytes.iter().fold(0xcbf2_9ce4_8422_2325, step);
-    let hash = (hash ^ hash >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let hash = (hash ^ hash >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    hash ^ hash >> 31
+    bytes.iter().fold(StableHasher::START, StableHasher::step).finish()
+}
+
+fn on_host(target: u64, host: u64) -> u64 {
+    target ^ host.rotate_left(1)
 }
 
 /// Whether a target that is cut in these two is cut between segments.

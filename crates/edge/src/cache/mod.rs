@@ -5,7 +5,7 @@
 //! - Nothing is stored without a `Policy`, which a response has only if its backend marks it as shareable, or its
 //!   route's settings say that it need not.
 //! - Nothing is stored before its framed end (`fetch`, `fill`).
-//! - Nothing is stored by a fetch that began before its resource's last change had ended (`rights`).
+//! - No later request gets what a fetch brought that began before its resource's last change had ended (`rights`).
 //! - A response reaches a second request only through the store, whether or not that request waited for it, and
 //!   whether it is a client's or a neighbour's (`city`).
 //!
@@ -15,6 +15,7 @@ mod areas;
 mod changes;
 mod city;
 mod directives;
+mod echo;
 mod entry;
 mod errand;
 mod fetch;
@@ -25,12 +26,15 @@ mod narrow;
 mod packings;
 mod policy;
 mod purge_list;
+mod purges;
+mod reach;
 mod record;
 mod rights;
 mod room;
 mod snapshot;
 mod store;
 mod terms;
+mod unsettled;
 mod wish;
 mod write;
 
@@ -43,21 +47,22 @@ use http_body::Body as _;
 use larkwire_runtime::Body;
 use larkwire_runtime::directory::file::Address;
 use larkwire_runtime::safeguard::Safeguard;
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 
 use self::areas::Writes;
 use self::city::{Borrowed, City, Origin};
 use self::entry::Entry;
-use self::fetch::{Fetch, Fetched};
+use self::fetch::{Fetch, Fetched, is_failure};
 use self::key::Key;
 pub(crate) use self::key::Scope;
 use self::narrow::cut;
 pub(crate) use self::narrow::narrow;
 use self::policy::Ground;
 use self::purge_list::PurgeList;
-pub(crate) use self::purge_list::check_purge_list;
-use self::rights::Source;
+pub(crate) use self::purge_list::{check_purge_list, host_name as purged_host, is_prefix};
+use self::rights::{Ending, Source};
 pub(crate) use self::snapshot::Bars;
 use self::store::{Found, Store, Ticket, Turn};
 use self::wish::{Extent, Wish};
@@ -65,7 +70,7 @@ use self::write::Unsent;
 pub(crate) use self::write::Write;
 use crate::cache_outcome::{Counts, Outcome};
 use crate::compress::{self, Compressor, Effort};
-use crate::config::{Config, RouteSettings};
+use crate::config::Config;
 use crate::fields;
 use crate::head::Head;
 use crate::metrics::{BackendMeters, Snapshot};
@@ -73,7 +78,7 @@ use crate::outgoing::{Outgoing, Told};
 use crate::refusal::Refusal;
 use crate::routes::Route;
 
-/// How long a request waits for others' fetches before it makes its own. What it waits for may be another caller's long poll.
+/// How long a request waits, in all, for the purge list and others' fetches before it makes its own. What it waits for may be another caller's long poll.
 const WAIT_LIMIT: Duration = Duration::from_secs(5);
 
 /// One worker's way to the edge's cache.
@@ -85,6 +90,7 @@ pub(crate) struct Cache {
     city: Arc<City>,
     compressor: Compressor,
     counts: Arc<[Counts]>,
+    runtime: Handle,
     worker: usize,
 }
 
@@ -136,6 +142,7 @@ impl Cache {
             city: City::new(budget, workers).into(),
             compressor: Compressor::new(workers),
             counts: (0..workers).map(|_| Counts::default()).collect(),
+            runtime: Handle::current(),
             worker: 0,
         }
     }
@@ -175,6 +182,7 @@ impl Cache {
         route: &Arc<Route>,
         forward: impl AsyncFnOnce() -> Told,
     ) -> Told {
+        let came = Instant::now();
         if let Next::CatchUp(wish) = next {
             Box::pin(self.purge_list.caught_up()).await;
             if let Some(response) = self.hit(Asked { head, route, wish }) {
@@ -185,17 +193,19 @@ impl Cache {
             Next::CatchUp(wish) | Next::Fetch(wish) if head.method == Method::GET => wish,
             _ => return self.forwarded(forward().await, Outcome::Bypass),
         };
+        let wish = Wish { came: Some(came), ..wish };
         let asked = Asked { head, route, wish };
+        let deadline = came + WAIT_LIMIT;
         let mut lent = None;
         let mut origin = Origin::Unasked;
         if self.city.is_sharing(self.worker) {
-            (lent, origin) = match Box::pin(self.borrow(asked)).await {
+            (lent, origin) = match Box::pin(self.borrow(asked, deadline)).await {
                 Borrowed::Served(usable) => return Ok(self.serve(asked, usable)),
                 Borrowed::Stale(entry) => (Some(entry), Origin::MayHaveRunIt),
                 Borrowed::Nothing(origin) => (None, origin),
             };
         }
-        let ticket = match self.wait_for_others(asked, Source::Origin).await {
+        let ticket = match self.wait_for_others(asked, Source::Origin, deadline).await {
             Waited::Served(usable) => return Ok(self.serve(asked, usable)),
             Waited::MustFetch(ticket) => ticket,
         };
@@ -216,9 +226,7 @@ impl Cache {
             Ok(Fetched::Unfit) => forward().await,
             Err(refusal) => Err(refusal),
         };
-        // RFC 5861 section 4
-        let has_failed =
-            answer.as_ref().map_or(true, |it| matches!(it.head.status().as_u16(), 500 | 502..=504));
+        let has_failed = answer.as_ref().map_or(true, |it| is_failure(it.head.status()));
         if has_failed
             && let Some(entry) = lent.or_else(|| self.store.find(head, route).1.into_response())
             && let Some(age) = entry.age_if_usable(&wish, Ground::Error)
@@ -231,8 +239,14 @@ impl Cache {
         self.forwarded(answer, Outcome::Miss)
     }
 
-    pub(crate) fn set_routes<'a>(&self, routes: impl Iterator<Item = &'a RouteSettings>) {
-        self.writes.set_routes(routes);
+    /// To be called before any request has these settings.
+    pub(crate) fn set_routes(&self, config: &Config) {
+        self.writes.set_routes(config.prefix_routes());
+        let gained = self.store.reach().set_routes(config.routes.iter().map(|route| &route.settings));
+        for scope in &gained {
+            self.writes.note_purge(scope.clone());
+        }
+        self.store.purge_and_sweep(gained, &self.runtime);
     }
 
     /// Follows the `purge_list` of `config` from now on, or none.
@@ -247,27 +261,22 @@ impl Cache {
         neighbours: watch::Receiver<Vec<Address>>,
         meters: &Arc<BackendMeters>,
     ) {
-        let cached = config.routes.iter().map(|route| &route.settings).filter(|route| route.caching.cache);
-        let cached = cached.map(|route| Scope { host: None, prefix: route.path.as_bytes().into() });
-        self.store.remember_changes(config.fleet.as_ref().map(|_| cached.collect()));
+        self.store.remember_changes(config.fleet.is_some());
         self.city.follow(config, neighbours, meters);
     }
 
     /// To be called as a write's head arrives, so that a take-over lets it finish however long its body takes.
     pub(crate) fn begin_write(&self, head: &Head, route: &Route) -> Result<Unsent, Refusal> {
-        let target = Key::new(head, route);
-        let permit = self.writes.begin(&target).ok_or(Refusal::EDGE_REPLACED)?;
-        Ok(Unsent { store: self.store.clone(), target, permit })
+        Unsent::new(&self.store, &self.writes, head, route).ok_or(Refusal::EDGE_REPLACED)
     }
 
     /// Removes the responses in `scope`, and returns how many there were. `None` means that a new edge has the cache.
     pub(crate) async fn purge(&self, scope: Scope) -> Option<usize> {
-        let cache = self.clone();
-        let purge = move || {
-            let count = cache.store.purge(std::slice::from_ref(&scope));
-            cache.writes.note_purge(scope).then_some(count)
-        };
-        tokio::task::spawn_blocking(purge).await.expect("a purge does not panic")
+        let store = self.store.clone();
+        let purge = store.purge(vec![scope.clone()]);
+        let is_heeded = self.writes.note_purge(scope);
+        let count = tokio::task::spawn_blocking(move || store.sweep(&purge)).await;
+        is_heeded.then_some(count.expect("a sweep does not panic"))
     }
 
     pub(crate) fn report(&self, snapshot: &Snapshot) {
@@ -316,10 +325,10 @@ impl Cache {
         Ok(Usable { entry, age, outcome: Outcome::StaleWhileRevalidate })
     }
 
-    /// A request waits once under each key. It has a second key if the first response turns out to vary.
-    async fn wait_for_others(&self, asked: Asked<'_>, source: Source) -> Waited {
-        let deadline = Instant::now() + WAIT_LIMIT;
-        let mut waited_for = None;
+    /// When a fetch ends with nothing for those who wait, one of them leads the next.
+    async fn wait_for_others(&self, asked: Asked<'_>, source: Source, deadline: Instant) -> Waited {
+        let mut waited_in_vain = None;
+        let mut ending = Ending::NotNow;
         let mut lead = None;
         loop {
             // The leader looks again too, since another worker's fetch may have ended just before its own began.
@@ -330,17 +339,28 @@ impl Cache {
             if let Some(ticket) = lead.take().filter(|ticket: &Ticket| ticket.is_for(&key)) {
                 return Waited::MustFetch(ticket);
             }
-            if !asked.gains_by_waiting(&found)
-                || waited_for.as_ref() == Some(&key)
-                || Instant::now() >= deadline
+            if ending == Ending::Failed
+                && let Found::Response(entry) = &found
+                && let Some(age) = entry.age_if_usable(&asked.wish, Ground::Error)
             {
-                return Waited::MustFetch(self.store.begin_alone(&key));
+                return Waited::Served(Usable { entry: entry.clone(), age, outcome: Outcome::StaleIfError });
+            }
+            let is_out_of_time = Instant::now() >= deadline;
+            if !asked.gains_by_waiting(&found) || waited_in_vain.as_ref() == Some(&key) || is_out_of_time {
+                let mut ticket = self.store.begin_alone(&key);
+                if ending == Ending::Unlent || is_out_of_time {
+                    ticket.last_change = None;
+                }
+                return Waited::MustFetch(ticket);
             }
             match self.store.join(&key, source) {
                 Turn::Lead(ticket) => lead = Some(ticket),
                 Turn::Wait(interest) => {
-                    let _in_time = timeout_at(deadline, interest.ended()).await;
-                    waited_for = Some(key);
+                    ending = timeout_at(deadline, interest.ended()).await.unwrap_or(Ending::NotNow);
+                    // An owner shares its own fetches, so nothing is gained by asking it in turns.
+                    if ending == Ending::Settled || source == Source::Neighbour {
+                        waited_in_vain = Some(key);
+                    }
                 }
             }
         }
@@ -397,6 +417,7 @@ impl Asked<'_> {
         !self.wish.max_age.is_zero()
             && match found {
                 Found::Nothing | Found::Storable => true,
+                Found::Response(entry) if entry.is_provisional() && self.wish.came.is_none() => false,
                 Found::Response(entry) => entry.policy().serves_others(),
                 Found::Unshared => false,
             }

@@ -13,6 +13,8 @@ use crate::fields::Fields;
 
 /// With no stated lifetime, a response is fresh for this part of the time since it last changed (RFC 9111 section 4.2.2).
 const HEURISTIC_DIVISOR: u64 = 10;
+/// But for no longer than this, or than its route's default lifetime.
+const MOST_GUESSED: Duration = Duration::from_secs(24 * 3600);
 
 /// What a route's operator has said of the response to one request.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -83,20 +85,20 @@ impl Policy {
             _ => Duration::ZERO,
         };
         let made = fields.first_value("date").and_then(date).unwrap_or(arrival.time);
-        let default =
-            if status.is_success() && !fields.has("pragma") { terms.default_lifetime } else { None };
         let policy = Self {
             terms,
             vary: vary(fields)?,
             initial_age: initial_age(fields, made, arrival),
-            lifetime: lifetime(&control, fields, made, default),
+            lifetime: match stated_lifetime(&control, fields, made) {
+                Some(stated) => stated,
+                None => unstated_lifetime(status, &control, fields, made, terms)?,
+            },
             stale_while_revalidate: grace(control.stale_while_revalidate),
             stale_if_error: grace(control.stale_if_error),
         };
         let is_of_use = policy.serves_others()
             || policy.allows(Ground::Error, policy.initial_age)
-            || fields.has("etag")
-            || fields.has("last-modified");
+            || status.is_success() && (fields.has("etag") || fields.has("last-modified"));
         is_of_use.then_some(policy)
     }
 
@@ -170,11 +172,15 @@ pub(super) fn shareable_news(news: &[Field], terms: Terms) -> Vec<Field> {
     news.iter().filter(|field| is_marked || is_about_caching(&field.name)).cloned().collect()
 }
 
-/// Whether a response's body has a content coding, such as gzip.
-pub(super) fn is_coded(fields: &(impl Fields + ?Sized)) -> bool {
+/// The content codings of a response's body, such as gzip.
+pub(super) fn codings(fields: &(impl Fields + ?Sized)) -> impl Iterator<Item = &[u8]> {
     fields
         .list("content-encoding")
-        .any(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity"))
+        .filter(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity"))
+}
+
+pub(super) fn is_coded(fields: &(impl Fields + ?Sized)) -> bool {
+    codings(fields).next().is_some()
 }
 
 /// The time in a field that holds one date.
@@ -227,20 +233,36 @@ fn is_ever_stored(status: StatusCode) -> bool {
 }
 
 /// RFC 9111 section 4.2.1. A date that cannot be read lies in the past (section 5.3).
-fn lifetime(control: &Control, fields: &[Field], made: SystemTime, default: Option<Duration>) -> Duration {
+fn stated_lifetime(control: &Control, fields: &[Field], made: SystemTime) -> Option<Duration> {
     if control.has_no_cache {
-        return Duration::ZERO;
+        return Some(Duration::ZERO);
     }
     if let Some(stated) = control.s_maxage.or(control.max_age) {
-        return stated;
+        return Some(stated);
     }
-    if let Some(expires) = fields.first_value("expires") {
-        return date(expires).and_then(|expires| expires.duration_since(made).ok()).unwrap_or_default();
+    let expires = fields.first_value("expires")?;
+    Some(date(expires).and_then(|expires| expires.duration_since(made).ok()).unwrap_or_default())
+}
+
+/// `None` for a temporary redirect that its origin does not call public (RFC 9111 sections 3 and 4.2.2).
+fn unstated_lifetime(
+    status: StatusCode,
+    control: &Control,
+    fields: &[Field],
+    made: SystemTime,
+    terms: Terms,
+) -> Option<Duration> {
+    if matches!(status.as_u16(), 302 | 303 | 307) && !control.is_public {
+        return None;
     }
-    if let Some(default) = default {
-        return default;
+    if fields.has("pragma") {
+        return Some(Duration::ZERO);
+    }
+    if status.is_success() && terms.default_lifetime.is_some() {
+        return terms.default_lifetime;
     }
     let modified = fields.first_value("last-modified").and_then(date);
     let unchanged = modified.and_then(|modified| made.duration_since(modified).ok()).unwrap_or_default();
-    Duration::from_secs(unchanged.as_secs() / HEURISTIC_DIVISOR)
+    let guessed = Duration::from_secs(unchanged.as_secs() / HEURISTIC_DIVISOR);
+    Some(guessed.min(terms.default_lifetime.unwrap_or(MOST_GUESSED)))
 }

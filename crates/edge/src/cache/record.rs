@@ -43,8 +43,8 @@ pub(super) struct Preface {
     /// The text of the purge list, as far as it had been applied.
     #[prost(bytes, tag = "1")]
     pub(super) purge_list: Vec<u8>,
-    /// Present if the cache was shared.
-    #[prost(message, optional, tag = "2")]
+    /// Present if the cache was shared, and the edge saw every change.
+    #[prost(message, optional, tag = "3")]
     pub(super) changes: Option<ChangesRecord>,
 }
 
@@ -55,6 +55,8 @@ pub(super) struct ChangesRecord {
     /// Of two with one mark, the later comes last.
     #[prost(message, repeated, tag = "2")]
     pub(super) changes: Vec<Change>,
+    #[prost(uint64, tag = "3")]
+    pub(super) longest_prefix: u64,
 }
 
 #[derive(Message)]
@@ -85,6 +87,9 @@ pub(super) struct Handover {
     pub(super) lists_all_outdated: bool,
     #[prost(message, repeated, tag = "3")]
     pub(super) areas: Vec<AreaRecord>,
+    /// See [`super::unsettled`].
+    #[prost(bytes, tag = "4")]
+    pub(super) unsettled: Vec<u8>,
 }
 
 #[derive(Clone, Message)]

@@ -1,6 +1,7 @@
-//! Which fetches may store what they bring: those that began after their resource's last change had ended.
+//! Which fetches may store what they bring: those that began after their resource's last change that the edge has seen.
 //!
-//! A change is a write, a purge, or what a later fetch has brought.
+//! A change is a write, a purge, or what a later fetch has brought. While one may come unseen, what a fetch brings is
+//! provisional.
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap};
@@ -12,13 +13,20 @@ use tokio::time::Instant;
 use super::changes::Changes;
 use super::index::Resource;
 use super::key::{Key, Name};
+use super::unsettled::Unsettled;
 
-pub(super) type Purge = Arc<dyn Fn(&Name) -> bool + Send + Sync>;
+/// The names that another edge may be writing to.
+pub(super) type Barred = Arc<dyn Fn(&Name) -> bool + Send + Sync>;
 
 #[derive(Default)]
 pub(super) struct Rights {
     generations: HashMap<Resource, Generation>,
-    purges: Vec<Purge>,
+    bars: Vec<Barred>,
+    /// How many of the bars cover a cached response that may change unseen.
+    pub(super) hiding_bars: usize,
+    /// The old edge has not handed over its changes.
+    pub(super) lacks_history: bool,
+    pub(super) unsettled: Unsettled,
     /// How many writes have begun their response, and not ended it.
     writes: HashMap<Resource, usize>,
     last_id: u64,
@@ -33,13 +41,37 @@ pub(super) enum Source {
     Neighbour,
 }
 
+/// For how long what a fetch brings holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Hold {
+    /// For its lifetime.
+    Lasting,
+    /// For the requests that have come. A write may yet take effect, so the next ones ask whether it has changed.
+    Unsettled,
+    /// The same, while writes run. One may follow another faster than a validator changes, so the next ones fetch anew.
+    Changing,
+}
+
+/// What has become of a fetch, for those who waited.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Ending {
+    /// The store has what it brought, or knows that to be private.
+    Settled,
+    /// It says nothing about the next.
+    NotNow,
+    /// The same, since the origin has failed.
+    Failed,
+    /// The same, since the owner has lent nothing.
+    Unlent,
+}
+
 /// The fetches of one resource that are under way, and began since it was last written or purged.
 struct Generation {
     name: Arc<Name>,
     /// By each fetch's ID, and so by when it began.
     rights: BTreeMap<u64, Right>,
     /// Those that others may wait for, by their source.
-    led: [HashMap<Key, watch::Sender<()>>; 2],
+    led: [HashMap<Key, watch::Sender<Ending>>; 2],
 }
 
 struct Right {
@@ -54,28 +86,33 @@ impl Rights {
         self.last_id
     }
 
-    /// Gives a fetch its ID, and its right unless the resource is changing.
+    /// Gives a fetch its ID and its right.
     pub(super) fn begin_fetch(&mut self, resource: Resource, name: Arc<Name>, key: &Key) -> u64 {
         let id = self.new_id();
-        let is_changing =
-            self.writes.contains_key(&resource) || self.purges.iter().any(|covers| covers(&name));
-        if !is_changing {
-            let new = || Generation { name, rights: BTreeMap::new(), led: Default::default() };
-            let generation = self.generations.entry(resource).or_insert_with(new);
-            generation.rights.insert(id, Right { key: key.clone(), is_overtaken: false });
-        }
+        let new = || Generation { name, rights: BTreeMap::new(), led: Default::default() };
+        let generation = self.generations.entry(resource).or_insert_with(new);
+        generation.rights.insert(id, Right { key: key.clone(), is_overtaken: false });
         id
     }
 
-    /// When a fetch's name last changed, unless it was changing as the fetch began or the cache is not shared.
-    pub(super) fn last_change(&self, resource: Resource, id: u64) -> Option<Instant> {
-        let changes = self.changes.as_ref()?;
-        let generation = self.generations.get(&resource)?;
-        generation.rights.contains_key(&id).then(|| changes.last(&generation.name))
+    pub(super) fn hold(&self, resource: Resource, name: &Name, now: Instant) -> Hold {
+        if self.writes.contains_key(&resource) || self.bars.iter().any(|covers| covers(name)) {
+            Hold::Changing
+        } else if self.unsettled.until(name).is_some_and(|until| now < until) {
+            Hold::Unsettled
+        } else {
+            Hold::Lasting
+        }
     }
 
-    /// Lets others wait for a fetch, if it may store.
-    pub(super) fn lead(&mut self, resource: Resource, id: u64, source: Source, end: &watch::Sender<()>) {
+    /// When a name last changed, if the cache is shared.
+    pub(super) fn last_change(&self, name: &Name) -> Option<Instant> {
+        let seen = self.changes.as_ref()?.last(name);
+        Some(seen).max(self.unsettled.until(name))
+    }
+
+    /// Lets others wait for a fetch.
+    pub(super) fn lead(&mut self, resource: Resource, id: u64, source: Source, end: &watch::Sender<Ending>) {
         if let Some(generation) = self.generations.get_mut(&resource)
             && let Some(right) = generation.rights.get(&id)
         {
@@ -83,11 +120,16 @@ impl Rights {
         }
     }
 
-    pub(super) fn leader(&self, resource: Resource, key: &Key, source: Source) -> Option<&watch::Sender<()>> {
+    pub(super) fn leader(
+        &self,
+        resource: Resource,
+        key: &Key,
+        source: Source,
+    ) -> Option<&watch::Sender<Ending>> {
         self.generations.get(&resource)?.led[source as usize].get(key)
     }
 
-    pub(super) fn leaders(&self) -> impl Iterator<Item = &watch::Sender<()>> {
+    pub(super) fn leaders(&self) -> impl Iterator<Item = &watch::Sender<Ending>> {
         self.generations.values().flat_map(|generation| &generation.led).flat_map(HashMap::values)
     }
 
@@ -108,7 +150,7 @@ impl Rights {
         true
     }
 
-    pub(super) fn end_fetch(&mut self, resource: Resource, id: u64, key: &Key, end: &watch::Sender<()>) {
+    pub(super) fn end_fetch(&mut self, resource: Resource, id: u64, key: &Key, end: &watch::Sender<Ending>) {
         let Some(generation) = self.generations.get_mut(&resource) else { return };
         generation.rights.remove(&id);
         for led in &mut generation.led {
@@ -138,12 +180,17 @@ impl Rights {
         }
     }
 
-    pub(super) fn begin_purge(&mut self, covers: &Purge) {
+    /// The same for each resource that it `covers`.
+    pub(super) fn void_all(&mut self, covers: impl Fn(&Name) -> bool) {
         self.generations.retain(|_, generation| !covers(&generation.name));
-        self.purges.push(covers.clone());
     }
 
-    pub(super) fn end_purge(&mut self, purge: &Purge) {
-        self.purges.retain(|other| !Arc::ptr_eq(other, purge));
+    pub(super) fn begin_bar(&mut self, barred: &Barred) {
+        self.void_all(&**barred);
+        self.bars.push(barred.clone());
+    }
+
+    pub(super) fn end_bar(&mut self, barred: &Barred) {
+        self.bars.retain(|other| !Arc::ptr_eq(other, barred));
     }
 }

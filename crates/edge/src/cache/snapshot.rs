@@ -57,16 +57,19 @@ impl Cache {
         let mut count = 0;
         let mut preface = Preface::default();
         _ = timeout(COPY_LIMIT, read_all(&self.store, socket, asked_at, &mut preface, &mut count)).await;
-        preface.changes.iter().for_each(|changes| self.store.adopt_changes(changes));
+        self.store.adopt_changes(preface.changes.as_ref());
         self.purge_list.follow(config, preface.purge_list.into());
         count
     }
 
-    /// From now on it serves nothing, and starts no write on a cached route that has had none. Returns a [`Handover`].
+    /// From now on it serves nothing that it has stored, and starts no write on a cached route that has had none. Returns a [`Handover`].
     pub(crate) fn freeze(&self) -> Vec<u8> {
-        self.store.freeze();
-        let handover = self.writes.freeze();
-        if handover.encoded_len() <= MOST_HANDOVER_BYTES { handover.encode_to_vec() } else { Vec::new() }
+        let unsettled = self.store.freeze();
+        let mut handover = self.writes.freeze();
+        if handover.encoded_len() + unsettled.len() > MOST_HANDOVER_BYTES {
+            handover = Handover::default();
+        }
+        Handover { unsettled, ..handover }.encode_to_vec()
     }
 
     /// Starts no write on any cached route, and waits for the open ones to end.
@@ -75,18 +78,15 @@ impl Cache {
     }
 
     /// Removes what the old edge has removed since its snapshot began.
-    pub(crate) async fn drop_outdated(&self, handover: &[u8]) {
+    pub(crate) fn drop_outdated(&self, handover: &[u8]) {
         let handover = Handover::decode(handover).unwrap_or_default();
         let outdated = match handover.lists_all_outdated {
             true => handover.outdated.into_iter().map(Scope::from).collect(),
             false => vec![Scope::everything()],
         };
-        if !outdated.is_empty() {
-            let store = self.store.clone();
-            tokio::task::spawn_blocking(move || store.purge(&outdated))
-                .await
-                .expect("a purge does not panic");
-        }
+        self.store.purge_and_sweep(outdated, &self.runtime);
+        self.store.adopt_unsettled(&handover.unsettled);
+        self.store.begin_history();
     }
 
     pub(crate) fn bar_written_routes(&self, handover: &[u8]) -> Bars {

@@ -3,25 +3,27 @@
 //! A hit takes only the read lock of one shard. Nothing is added but under the lock of the [`Rights`].
 
 use std::hash::RandomState;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use larkwire_runtime::safeguard::Safeguard;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::changes::Changes;
+use super::echo::may_echo;
 use super::entry::Entry;
 use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
+use super::purges::{Pending, Purge, Purges, Scopes};
+use super::reach::Reach;
 use super::record::{ChangesRecord, Record};
-use super::rights::{Purge, Rights, Source};
+use super::rights::{Barred, Ending, Hold, Rights, Source};
 use super::room::Room;
-use super::terms;
 use crate::head::Head;
 use crate::routes::Route;
 
@@ -39,8 +41,8 @@ pub(super) struct Store {
     index: Arc<Index>,
     rights: Mutex<Rights>,
     room: Arc<Room>,
-    /// The edge has yielded, and hears of no purge or write any more.
-    is_frozen: AtomicBool,
+    purges: Purges,
+    reach: Reach,
 }
 
 #[derive(Clone)]
@@ -48,7 +50,7 @@ struct Listed {
     slot: Slot,
     /// What the slot took when it was last weighed.
     bytes: usize,
-    _listing: Arc<Listing>,
+    listing: Arc<Listing>,
 }
 
 #[derive(Clone)]
@@ -65,22 +67,22 @@ pub(super) enum Found {
     Nothing,
     /// It may be stale.
     Response(Arc<Entry>),
-    /// The last response could not be stored, so the next is not worth waiting for.
+    /// The last response was private or too long, so the next is not worth waiting for.
     Unshared,
-    /// The last response was a part of one that could be stored.
+    /// A response can be stored, and none is at hand to confirm.
     Storable,
 }
 
-/// A write that is under way. While this lasts, no fetch of its resource that begins may store.
+/// A write that is under way. What is fetched of its resource meanwhile is provisional.
 pub(super) struct Writing {
     store: Arc<Store>,
     resource: Resource,
 }
 
-/// While this lasts, no fetch that begins may store what it covers.
+/// While this lasts, what is fetched of the names that it covers is provisional.
 pub(super) struct Bar {
     store: Arc<Store>,
-    covers: Purge,
+    covers: Barred,
     /// Whether a response that is cached may change meanwhile, unseen.
     hides_changes: bool,
 }
@@ -95,16 +97,17 @@ pub(super) struct Ticket {
     /// What was known as the right was given, so that a 304 can confirm nothing that had been removed by then.
     pub(super) found: Found,
     pub(super) began: Instant,
-    /// Present if the cache is shared, and this fetch has the right.
+    hold: Hold,
+    /// Present if it may borrow or lend: the cache is shared, and what this fetch brings will last.
     pub(super) last_change: Option<Instant>,
-    end: watch::Sender<()>,
+    end: watch::Sender<Ending>,
 }
 
 /// Says that a fetch is still wanted.
-pub(super) struct Interest(watch::Receiver<()>);
+pub(super) struct Interest(watch::Receiver<Ending>);
 
 /// Tells whether anyone has an [`Interest`] in a fetch.
-pub(super) struct Demand(watch::Sender<()>);
+pub(super) struct Demand(watch::Sender<Ending>);
 
 pub(super) enum Turn {
     Lead(Ticket),
@@ -127,12 +130,17 @@ impl Store {
             index: Arc::default(),
             rights: Mutex::default(),
             room: Room::new(budget),
-            is_frozen: false.into(),
+            purges: Purges::default(),
+            reach: Reach::default(),
         })
     }
 
     pub(super) fn room(&self) -> &Arc<Room> {
         &self.room
+    }
+
+    pub(super) fn reach(&self) -> &Reach {
+        &self.reach
     }
 
     pub(super) fn most_body_bytes(&self) -> usize {
@@ -146,11 +154,9 @@ impl Store {
 
     pub(super) fn find(&self, head: &Head, route: &Route) -> (Key, Found) {
         let mut key = Key::new(head, route);
-        if self.is_frozen.load(SeqCst) {
-            return (key, Found::Unshared);
-        }
+        let purges = self.purges.pending();
         loop {
-            match self.slots.get(&key).map(|listed| listed.slot) {
+            match self.slots.get(&key).and_then(|listed| listed.unless(&purges)) {
                 Some(Slot::Varies(vary)) => key = key.variant(&vary, head),
                 slot => return (key, Found::in_slot(slot)),
             }
@@ -175,82 +181,103 @@ impl Store {
         self.ticket(&mut self.rights.lock(), name, key)
     }
 
-    pub(super) fn resource(&self, key: &Key) -> Resource {
-        self.index.resource(&key.name())
-    }
-
-    pub(super) fn begin_write(self: &Arc<Self>, resource: Resource) -> Writing {
+    pub(super) fn begin_write(self: &Arc<Self>, name: &Name) -> Writing {
+        let resource = self.index.resource(name);
         self.rights.lock().begin_write(resource);
         Writing { store: self.clone(), resource }
     }
 
-    /// Removes all that is stored for a resource that has been written.
-    pub(super) fn invalidate(&self, target: &Key) {
-        let name = Arc::new(target.name());
-        let resource = self.index.resource(&name);
+    /// Removes all that is stored for a resource that has been written, and that may change for a time yet.
+    pub(super) fn invalidate(&self, name: &Arc<Name>, unsettled_for: Option<Duration>) {
+        let resource = self.index.resource(name);
         let mut rights = self.rights.lock();
+        if let Some(time) = unsettled_for {
+            rights.unsettled.note(name, Instant::now() + time);
+        }
         if Safeguard::OvertakenFetch.holds() {
             rights.void(resource);
         }
         if Safeguard::WriteBarsLoans.holds()
             && let Some(changes) = &mut rights.changes
         {
-            changes.on_write(&name, Instant::now());
+            changes.on_write(name, Instant::now());
         }
         if Safeguard::WriteRemoves.holds() {
-            for key in self.index.keys_of(&name) {
+            for key in self.index.keys_of(name) {
                 self.slots.remove(&key);
             }
         }
     }
 
-    /// Returns how many responses it removed. It reads only the keys under its prefixes, and holds no lock for long.
-    pub(super) fn purge(&self, scopes: &[Scope]) -> usize {
-        scopes.iter().map(|scope| self.remove_all(scope, &(Arc::new(scope.matcher()) as Purge))).sum()
-    }
-
-    pub(super) fn bar(self: &Arc<Self>, covers: Purge, hides_changes: bool) -> Bar {
-        self.rights.lock().begin_purge(&covers);
-        Bar { store: self.clone(), covers, hides_changes }
-    }
-
-    /// Nothing is found or stored from now on.
-    pub(super) fn freeze(&self) {
-        self.is_frozen.store(true, SeqCst);
-        self.rights.lock().begin_purge(&(Arc::new(|_: &Name| true) as Purge));
-    }
-
-    fn remove_all(&self, scope: &Scope, covers: &Purge) -> usize {
-        self.rights.lock().begin_purge(covers);
-        let mut count = 0;
-        self.index.visit(scope, |name, key| {
-            if covers(name)
-                && let Some((_, listed)) = self.slots.remove(key)
-            {
-                count += usize::from(matches!(listed.slot, Slot::Response(_)));
-            }
-        });
+    /// Nothing that is stored in `scopes`, or on its way there, is found from now on. [`Self::sweep`] frees its memory.
+    pub(super) fn purge(&self, scopes: Vec<Scope>) -> Arc<Purge> {
+        let scopes = Scopes::new(scopes);
         let mut rights = self.rights.lock();
+        rights.void_all(|name| scopes.have(name));
         if Safeguard::PurgeBarsLoans.holds()
             && let Some(changes) = &mut rights.changes
         {
-            changes.on_purge(scope, Instant::now());
+            changes.on_purge(&scopes, Instant::now());
         }
-        rights.end_purge(covers);
+        let purge = Arc::new(Purge { id: rights.new_id(), scopes });
+        self.purges.begin(&purge);
+        purge
+    }
+
+    /// Returns how many responses it removed. It reads only the keys in the purge's scopes, and holds no lock for long.
+    pub(super) fn sweep(&self, purge: &Purge) -> usize {
+        let mut count = 0;
+        for scope in &purge.scopes.list {
+            self.index.visit(scope, |_, key| {
+                if let Some((_, listed)) = self.slots.remove_if(key, |it| it.listing.id() < purge.id) {
+                    count += usize::from(matches!(listed.slot, Slot::Response(_)));
+                }
+            });
+        }
+        self.purges.end(purge);
         count
     }
 
-    /// All that a request could find. Variants by fields that no longer choose stay in their slots, and are left out.
+    /// Purges at once, and sweeps on another thread.
+    pub(super) fn purge_and_sweep(self: &Arc<Self>, scopes: Vec<Scope>, runtime: &Handle) {
+        if scopes.is_empty() {
+            return;
+        }
+        let purge = self.purge(scopes);
+        let store = self.clone();
+        runtime.spawn_blocking(move || store.sweep(&purge));
+    }
+
+    pub(super) fn bar(self: &Arc<Self>, covers: Barred, hides_changes: bool) -> Bar {
+        let mut rights = self.rights.lock();
+        rights.begin_bar(&covers);
+        rights.hiding_bars += usize::from(hides_changes);
+        Bar { store: self.clone(), covers, hides_changes }
+    }
+
+    /// For an edge that hears of no purge or write any more. Returns what is [unsettled](super::unsettled).
+    pub(super) fn freeze(&self) -> Vec<u8> {
+        self.rights.lock().begin_bar(&(Arc::new(|_: &Name| true) as Barred));
+        // The process soon ends, so nothing sweeps.
+        self.purge(vec![Scope::everything()]);
+        self.rights.lock().unsettled.record(Instant::now())
+    }
+
+    pub(super) fn adopt_unsettled(&self, record: &[u8]) {
+        self.rights.lock().unsettled.adopt(record, Instant::now());
+    }
+
+    /// All that a new request could be given. Variants by fields that no longer choose stay in their slots, and are left out.
     pub(super) fn responses(&self) -> impl Iterator<Item = (Key, Arc<Entry>)> {
-        self.slots.iter().filter_map(|(key, listed)| {
-            let Slot::Response(entry) = listed.slot else { return None };
+        self.slots.iter().filter_map(|(key, _)| {
+            let Slot::Response(entry) = self.peek(&key)? else { return None };
             let is_reachable = match self.peek(&key.resource())? {
                 // Another edge would take a variant with no `vary` of its own for everyone's response.
                 Slot::Varies(_) if entry.policy().vary().is_empty() => false,
                 Slot::Varies(vary) => key.resource().with_choice(&vary, key.parts().1) == key,
                 _ => key.resource() == key,
             };
-            is_reachable.then_some((key, entry))
+            (is_reachable && !entry.is_provisional()).then_some((key, entry))
         })
     }
 
@@ -272,20 +299,36 @@ impl Store {
         );
     }
 
-    /// Remembers the changes under the `cached` prefixes from now on, or none.
-    pub(super) fn remember_changes(&self, cached: Option<Vec<Scope>>) {
+    /// Remembers changes from now on, or none.
+    pub(super) fn remember_changes(&self, is_shared: bool) {
         let changes = &mut self.rights.lock().changes;
-        if !changes.as_ref().zip(cached.as_ref()).is_some_and(|(changes, cached)| changes.is_for(cached)) {
-            *changes = cached.map(|cached| Changes::new(cached, Instant::now()));
+        if changes.is_some() != is_shared {
+            *changes = is_shared.then(|| Changes::new(Instant::now()));
         }
     }
 
+    /// `None` while an older edge may change something unseen.
     pub(super) fn changes(&self) -> Option<ChangesRecord> {
-        self.rights.lock().changes.as_ref().map(|changes| changes.record(Instant::now()))
+        let rights = self.rights.lock();
+        let changes = rights.changes.as_ref().filter(|_| rights.hiding_bars == 0)?;
+        Some(changes.record(Instant::now()))
     }
 
-    pub(super) fn adopt_changes(&self, record: &ChangesRecord) {
-        self.rights.lock().changes.iter_mut().for_each(|changes| changes.adopt(record, Instant::now()));
+    /// With no `record`, nothing is known of the time before this edge serves.
+    pub(super) fn adopt_changes(&self, record: Option<&ChangesRecord>) {
+        let mut rights = self.rights.lock();
+        rights.lacks_history = record.is_none();
+        if let Some((changes, record)) = rights.changes.as_mut().zip(record) {
+            changes.adopt(record, Instant::now());
+        }
+    }
+
+    /// To be called as this edge takes over.
+    pub(super) fn begin_history(&self) {
+        let rights = &mut *self.rights.lock();
+        if rights.lacks_history {
+            rights.changes.iter_mut().for_each(|changes| changes.forget_all(Instant::now()));
+        }
     }
 
     /// Takes note that the response under `key` has grown.
@@ -297,24 +340,38 @@ impl Store {
     }
 
     fn peek(&self, key: &Key) -> Option<Slot> {
-        self.slots.peek(key).map(|listed| listed.slot)
+        let purges = self.purges.pending();
+        self.slots.peek(key)?.unless(&purges)
     }
 
     fn ticket(self: &Arc<Self>, rights: &mut Rights, name: Name, key: &Key) -> Ticket {
         let resource = self.index.resource(&name);
         let name = Arc::new(name);
         let id = rights.begin_fetch(resource, name.clone(), key);
+        let began = Instant::now();
+        let hold = rights.hold(resource, &name, began);
+        let found = match Found::in_slot(self.peek(key)) {
+            Found::Response(entry) if entry.is_provisional() && hold != Hold::Unsettled => Found::Storable,
+            found => found,
+        };
         Ticket {
             store: self.clone(),
             key: key.clone(),
             resource,
             id,
-            began: Instant::now(),
-            last_change: rights.last_change(resource, id),
+            found,
+            began,
+            hold,
+            last_change: if hold == Hold::Lasting { rights.last_change(&name) } else { None },
             name,
-            found: if self.is_frozen.load(SeqCst) { Found::Unshared } else { Found::in_slot(self.peek(key)) },
-            end: watch::Sender::new(()),
+            end: watch::Sender::new(Ending::NotNow),
         }
+    }
+}
+
+impl Listed {
+    fn unless(self, purges: &Pending) -> Option<Slot> {
+        (!purges.cover(self.listing.name(), self.listing.id())).then_some(self.slot)
     }
 }
 
@@ -352,12 +409,11 @@ impl Drop for Writing {
 impl Drop for Bar {
     fn drop(&mut self) {
         let mut rights = self.store.rights.lock();
-        if self.hides_changes
-            && let Some(changes) = &mut rights.changes
-        {
-            changes.on_purge(&Scope::everything(), Instant::now());
+        if self.hides_changes {
+            rights.hiding_bars -= 1;
+            rights.changes.iter_mut().for_each(|changes| changes.forget_all(Instant::now()));
         }
-        rights.end_purge(&self.covers);
+        rights.end_bar(&self.covers);
     }
 }
 
@@ -383,19 +439,28 @@ impl Ticket {
         Demand(self.end.clone())
     }
 
-    /// Stores the response to `request`, which is the head that the backend was sent.
-    ///
-    /// One that repeats an ignored parameter, as a map's style does in its tiles' URLs, is that caller's own.
-    pub(super) fn put(&self, request: &Head, route: &Route, entry: Arc<Entry>) {
-        if terms::secrets(request, &route.rules.caching).any(|secret| entry.contains(&secret)) {
-            return self.put_unshared();
+    /// Stores the response to `request`, which is the head that the backend was sent, unless it is that caller's own.
+    pub(super) fn put(&self, request: &Head, route: &Route, entry: Entry) -> Arc<Entry> {
+        let entry = Arc::new(if self.hold == Hold::Lasting { entry } else { entry.provisional(self.began) });
+        if may_echo(&entry, request, &route.rules.caching, MOST_BODY_BYTES) {
+            self.put_unshared();
+        } else {
+            self.put_variant(entry.clone(), |key, vary| key.variant(vary, request));
         }
-        self.put_variant(entry, |key, vary| key.variant(vary, request));
+        entry
     }
 
-    /// Notes that the response could not be stored, and drops the older one.
+    /// Notes that the resource's responses are not for the store, and drops the older one.
     pub(super) fn put_unshared(&self) {
         self.put_mark(Slot::Unshared);
+    }
+
+    /// Those who wait learn of it when the ticket is dropped.
+    pub(super) fn end_as(&self, ending: Ending) {
+        self.end.send_if_modified(|known| {
+            *known = ending;
+            false
+        });
     }
 
     /// Has the next request fetch the whole response.
@@ -428,11 +493,14 @@ impl Ticket {
             self.insert(&mut rights, key.resource(), Slot::Varies(Arc::new(vary)));
         }
         self.insert(&mut rights, key, Slot::Response(entry));
+        if self.hold == Hold::Lasting {
+            self.end_as(Ending::Settled);
+        }
     }
 
     fn insert(&self, rights: &mut Rights, key: Key, slot: Slot) {
         let listing = self.store.index.list(self.name.clone(), rights.new_id(), key.clone());
-        self.store.slots.insert(key, Listed { bytes: slot.bytes(), slot, _listing: Arc::new(listing) });
+        self.store.slots.insert(key, Listed { bytes: slot.bytes(), slot, listing: Arc::new(listing) });
     }
 }
 
@@ -453,8 +521,9 @@ impl Demand {
 }
 
 impl Interest {
-    pub(super) async fn ended(mut self) {
+    pub(super) async fn ended(mut self) -> Ending {
         let _closed = self.0.changed().await;
+        *self.0.borrow()
     }
 }
 
@@ -470,15 +539,10 @@ impl Weighter<Key, Listed> for Scales {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::OnceLock;
-
-    use http::Method;
-
     use super::*;
 
     fn key(path: &str) -> Key {
-        let head = Head::bare(Method::GET, format!("https://a.test{path}").parse().unwrap());
-        Key::in_pool(&head, "main", &crate::config::CacheSettings::default())
+        Key::of_resource(format!("a.test\n{path}\nmain").into())
     }
 
     fn can_store(store: &Arc<Store>, key: &Key) -> bool {
@@ -487,26 +551,33 @@ mod tests {
     }
 
     #[test]
-    fn a_fetch_that_begins_during_a_purge_cannot_bring_back_what_it_found() {
+    fn a_purge_holds_before_it_has_removed_anything_and_its_sweep_spares_what_came_later() {
         let store = Store::new(1 << 20);
+        assert!(["/t", "/u", "/other"].iter().all(|path| can_store(&store, &key(path))));
+        let earlier = store.begin_alone(&key("/t"));
+        let scope = |prefix: &str| Scope { host: Some("A.test".into()), prefix: prefix.into() };
+        let purge = store.purge(vec![scope("/t"), scope("/u")]);
+        earlier.put_unshared();
+        assert!(matches!(store.begin_alone(&key("/t")).found, Found::Nothing));
+        assert!(store.peek(&key("/u")).is_none() && store.slots.len() == 3);
+
         assert!(can_store(&store, &key("/t")));
-        let begun = Arc::new(OnceLock::new());
-        let fetch_meanwhile = {
-            let store = store.clone();
-            let begun = begun.clone();
-            move |_: &Name| {
-                if !store.rights.is_locked() {
-                    begun.get_or_init(|| store.begin_alone(&key("/t")));
-                }
-                true
-            }
-        };
-        store.remove_all(&Scope::everything(), &(Arc::new(fetch_meanwhile) as Purge));
-        let ticket = begun.get().unwrap();
-        assert!(matches!(ticket.found, Found::Unshared));
-        ticket.put_unshared();
-        assert!(store.peek(&key("/t")).is_none());
-        assert!(can_store(&store, &key("/t")));
+        store.sweep(&purge);
+        assert!(store.peek(&key("/t")).is_some() && store.peek(&key("/other")).is_some());
+        assert_eq!(store.slots.len(), 2);
+    }
+
+    #[test]
+    fn a_purge_reads_only_its_own_hosts_keys() {
+        let store = Store::new(1 << 20);
+        for host in ["a.test", "a.test2", "b.test"] {
+            store.begin_alone(&Key::of_resource(format!("{host}\n/t\nmain").into())).put_unshared();
+        }
+        for (host, expected) in [(Some("a.test"), 1), (Some("c.test"), 0), (None, 3)] {
+            let mut count = 0;
+            store.index.visit(&Scope { host: host.map(Into::into), prefix: "/".into() }, |_, _| count += 1);
+            assert_eq!(count, expected);
+        }
     }
 
     #[test]
@@ -521,9 +592,27 @@ mod tests {
             let scope = Scope { host: None, prefix: prefix.into() };
             let covers = scope.matcher();
             store.index.visit(&scope, |name, _| assert!(covers(name), "{prefix}"));
-            store.purge(&[scope]);
-            assert!(keys.iter().all(|key| store.peek(key).is_none() == covers(&key.name())), "{prefix}");
+            let is_exact = || keys.iter().all(|key| store.peek(key).is_none() == covers(&key.name()));
+            let purge = store.purge(vec![scope]);
+            assert!(is_exact(), "{prefix}");
+            store.sweep(&purge);
+            assert!(is_exact(), "{prefix}");
         }
+    }
+
+    #[test]
+    fn an_edge_whose_elder_may_still_write_hands_over_no_history_and_its_heir_borrows_nothing_older() {
+        let store = Store::new(1 << 20);
+        store.remember_changes(true);
+        let bar = store.bar(Arc::new(|_: &Name| false), true);
+        let heir = Store::new(1 << 20);
+        heir.remember_changes(true);
+        heir.adopt_changes(store.changes().as_ref());
+        let written = Instant::now();
+        drop(bar);
+        heir.begin_history();
+        assert!(heir.begin_alone(&key("/t")).last_change >= Some(written));
+        assert!(store.changes().is_some());
     }
 
     #[test]

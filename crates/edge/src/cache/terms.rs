@@ -6,11 +6,9 @@ use larkwire_runtime::safeguard::Safeguard;
 use percent_encoding::percent_decode;
 
 use super::policy::Terms;
-use crate::config::CacheSettings;
+use crate::config::{CacheSettings, RouteSettings};
+use crate::credentials;
 use crate::head::Head;
-
-/// A shorter value may stand in a response by chance, and is no secret.
-const LEAST_SECRET_BYTES: usize = 8;
 
 pub(super) fn terms(head: &Head, rules: &CacheSettings) -> Terms {
     let default_lifetime = rules.cache_default_ttl.as_deref().copied();
@@ -25,42 +23,54 @@ pub(super) fn terms(head: &Head, rules: &CacheSettings) -> Terms {
 /// given what was stored for those with none, and a reload that withdraws a statement takes effect at once.
 ///
 /// It is empty for a route with none of these settings.
-pub(super) fn spell(head: &Head, rules: &CacheSettings, text: &mut Vec<u8>) {
+pub(super) fn spell(head: &Head, route: &RouteSettings, text: &mut Vec<u8>) {
+    let rules = &route.caching;
     let terms = terms(head, rules);
     if terms == Terms::default() && rules.cache_ignores_query.is_empty() {
         return;
     }
-    text.extend_from_slice(if terms.takes_unmarked { b"\nany " } else { b"\nmarked " });
+    text.push(b'\n');
     let millis = terms.default_lifetime.unwrap_or_default().as_millis();
     text.extend_from_slice(itoa::Buffer::new().format(millis).as_bytes());
+    if rules.cache_is_public {
+        text.extend_from_slice(b" public");
+    } else if terms.takes_unmarked {
+        text.extend_from_slice(b" anonymous");
+        credentials::spell(route, text);
+    }
     for name in &rules.cache_ignores_query {
         text.push(b'&');
         text.extend_from_slice(name.as_bytes());
     }
 }
 
-/// The request's target without the parameters that are ignored.
-pub(super) fn target<'a>(head: &'a Head, rules: &CacheSettings) -> Cow<'a, [u8]> {
+/// `target` without the parameters that are ignored.
+pub(super) fn without<'a>(target: &'a [u8], rules: &CacheSettings) -> Cow<'a, [u8]> {
     if rules.cache_ignores_query.is_empty() {
-        return head.target().into();
+        return target.into();
     }
-    let (path, pairs) = split(head.target());
+    let (path, pairs) = split(target);
     let mut target = path.to_vec();
-    for pair in pairs.filter(|pair| ignored_value(pair, rules).is_none()) {
+    for pair in pairs.filter(|pair| ignored_place(rules, pair).is_none()) {
         target.push(if target.len() == path.len() { b'?' } else { b'&' });
         target.extend_from_slice(pair);
     }
     target.into()
 }
 
-/// The values of those that are ignored and long enough to be one caller's, as they came and decoded.
-pub(super) fn secrets<'a>(head: &'a Head, rules: &CacheSettings) -> impl Iterator<Item = Cow<'a, [u8]>> {
+/// The parameters that are ignored, each with its name and as it came.
+pub(super) fn ignored_pairs<'a>(head: &'a Head, rules: &CacheSettings) -> impl Iterator<Item = &'a [u8]> {
     let query = if rules.cache_ignores_query.is_empty() { &[] } else { head.target() };
-    split(query)
-        .1
-        .filter_map(|pair| ignored_value(pair, rules))
-        .flat_map(|it| [it.into(), percent_decode(it).into()])
-        .filter(|it: &Cow<'_, [u8]>| it.len() >= LEAST_SECRET_BYTES)
+    split(query).1.filter(|pair| ignored_place(rules, pair).is_some())
+}
+
+/// An origin reads only so many parameters, so copies of an ignored one can push out one that counts.
+pub(super) fn repeats_ignored(head: &Head, rules: &CacheSettings) -> bool {
+    let place = |pair| ignored_place(rules, pair);
+    let mut pairs = ignored_pairs(head, rules).enumerate().skip(1);
+    pairs.any(|(count, pair)| {
+        ignored_pairs(head, rules).take(count).any(|earlier| place(earlier) == place(pair))
+    })
 }
 
 fn split(target: &[u8]) -> (&[u8], impl Iterator<Item = &[u8]>) {
@@ -69,9 +79,10 @@ fn split(target: &[u8]) -> (&[u8], impl Iterator<Item = &[u8]>) {
 }
 
 /// Some backends part a query at semicolons too, so a value with one may hide a parameter that counts.
-fn ignored_value<'a>(pair: &'a [u8], rules: &CacheSettings) -> Option<&'a [u8]> {
-    let mut parts = pair.splitn(2, |&byte| byte == b'=');
-    let name = parts.next()?;
-    let is_listed = rules.cache_ignores_query.iter().any(|listed| percent_decode(name).eq(listed.bytes()));
-    (is_listed && !pair.contains(&b';')).then(|| parts.next().unwrap_or_default())
+fn ignored_place(rules: &CacheSettings, pair: &[u8]) -> Option<usize> {
+    if pair.contains(&b';') {
+        return None;
+    }
+    let name = pair.split(|&byte| byte == b'=').next()?;
+    rules.cache_ignores_query.iter().position(|listed| percent_decode(name).eq(listed.bytes()))
 }

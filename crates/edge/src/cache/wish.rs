@@ -6,6 +6,7 @@ use http::Method;
 use tokio::time::Instant;
 
 use super::directives::directives;
+use super::terms;
 use crate::config::CacheSettings;
 use crate::head::Head;
 
@@ -17,6 +18,8 @@ pub(super) struct Wish {
     pub(super) min_fresh: Option<Duration>,
     /// And only if the origin was asked for it at this time or later. Only a neighbour says so.
     pub(super) fetched_after: Option<Instant>,
+    /// When it came, if it takes a [provisional](super::entry::Entry::provisional) response that was asked for since.
+    pub(super) came: Option<Instant>,
     pub(super) extent: Extent,
 }
 
@@ -40,8 +43,16 @@ impl Wish {
         if head.overrides_method() {
             return None;
         }
-        let mut wish =
-            Self { max_age: Duration::MAX, min_fresh: None, fetched_after: None, extent: Extent::Whole };
+        if terms::repeats_ignored(head, rules) {
+            return None;
+        }
+        let mut wish = Self {
+            max_age: Duration::MAX,
+            min_fresh: None,
+            fetched_after: None,
+            came: None,
+            extent: Extent::Whole,
+        };
         for (name, value) in head.fields() {
             match name {
                 // RFC 9111 section 4.3.2

@@ -72,7 +72,7 @@ pub(super) fn decoder(codings: &[Vec<u8>], data: Bytes) -> Option<Decoder> {
 }
 
 /// `None` unless all of `data` decodes to at most `limit` bytes.
-pub(super) fn decode(codings: &[Vec<u8>], data: Bytes, limit: usize) -> Option<Vec<u8>> {
+pub(crate) fn decode(codings: &[Vec<u8>], data: Bytes, limit: usize) -> Option<Vec<u8>> {
     let mut decoded = Vec::new();
     decoder(codings, data)?.take(limit as u64 + 1).read_to_end(&mut decoded).ok()?;
     (decoded.len() <= limit).then_some(decoded)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use http::StatusCode;
+use http::{Response, StatusCode};
 use larkwire_ledger::{Claim, Decision, Inquiry, Status};
 use larkwire_runtime::payment::{KEY, Verdict};
 use tokio::sync::Notify;
@@ -48,11 +48,11 @@ impl Run<'_> {
             unfinished.finish();
             match end {
                 End::Collected(answer) => {
-                    drop(write);
+                    write.end_with(answer.as_ref().map(Response::status));
                     return reply.finish(answer);
                 }
                 End::Replaced(answer) => {
-                    drop(write);
+                    write.end_with(answer.as_ref().map(Response::status));
                     return reply.replace(answer);
                 }
                 End::Again if reply.is_awaited() => {

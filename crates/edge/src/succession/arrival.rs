@@ -134,7 +134,7 @@ impl Arrival {
             for action in self.machine.on(event) {
                 match action {
                     Action::TellOld(signal) => self.old.link.signal(signal, Vec::new()),
-                    Action::DropOutdated => parts.cache.drop_outdated(&cache).await,
+                    Action::DropOutdated => parts.cache.drop_outdated(&cache),
                     Action::BarWrittenRoutes => self.bars = parts.cache.bar_written_routes(&cache),
                     Action::Serve => return Ok(()),
                     Action::StartOver => return Err(io::ErrorKind::UnexpectedEof.into()),

@@ -1,10 +1,11 @@
 //! What is stored, and how it is served. A response is made stale by its `age`, so no test waits for one to expire.
 
 use larkwire::payment::Verdict::{Invalid, Unknown};
+use larkwire_edge::{Config, Edge};
 use rcgen::{KeyPair, PKCS_ED25519};
 use serde_json::json;
 
-use crate::support::{Answer, Mock, Site, config, get, one_route, request};
+use crate::support::{Answer, Mock, PREAMBLE, Site, config, connect, get, one_route, request};
 use crate::users::{claims, per_user, public_key, token};
 
 pub(crate) const CACHED: &str = "cache = true";
@@ -49,11 +50,29 @@ impl Rig {
         assert_eq!((answer.status, &*answer.body), (200, body));
     }
 
+    pub(crate) fn reload(&self, rules: &str) {
+        self.0.edge.reload(&config(self.0.folder.path(), &one_route(&[&self.1.url], rules))).unwrap();
+    }
+
+    /// Returns the old edge, which lasts until it is drained.
+    pub(crate) async fn take_over(&mut self) -> Edge {
+        take_over(&mut self.0, &one_route(&[&self.1.url], CACHED)).await
+    }
+
     pub(crate) async fn hit(&self, target: &str, asked: &[(&str, &str)]) -> Answer {
         let answer = self.0.ask(request("GET", target, asked, ())).await;
         assert_eq!(cache_status(&answer), "hit");
         answer
     }
+}
+
+/// Returns the old edge.
+pub(crate) async fn take_over(site: &mut Site, settings: &str) -> Edge {
+    let address = site.edge.local_addr();
+    let text = format!("{PREAMBLE}{settings}").replace("127.0.0.1:0", &address.to_string());
+    let new = Edge::take_over(Config::parse(&text, site.folder.path()).unwrap(), || ()).await.unwrap();
+    site.phone = connect(address, site.folder.path()).await.unwrap();
+    std::mem::replace(&mut site.edge, new)
 }
 
 fn has(lines: &[String], start: &str) -> bool {
@@ -452,4 +471,15 @@ async fn a_coded_response_still_varies_once_it_is_confirmed_or_stands_in_for_an_
     let confirmation = response(304, &format!("{PUBLIC}\r\nvary: origin"), "");
     assert_eq!(rig.forward(request("GET", "/t", &gzip, ()), &confirmation).await.0.body, "packed");
     rig.miss("/t", &[], PUBLIC, "plain").await;
+}
+
+#[tokio::test]
+async fn only_a_stored_success_is_revalidated() {
+    for status in [301, 404, 410] {
+        let mut rig = Rig::start().await;
+        let fields = format!("{STALE}, stale-if-error=9000");
+        rig.forward(get("/t"), &response(status, &fields, "not here")).await;
+        let (answer, lines) = rig.forward(get("/t"), &response(200, PUBLIC, "tile")).await;
+        assert!(answer.body == "tile" && !has(&lines, "if-"), "{lines:?}");
+    }
 }

@@ -1,7 +1,7 @@
 //! Only a fetch that began after a resource's last change may store it.
 
 use crate::cache::{CACHED, PUBLIC, Rig, response};
-use crate::support::{Answer, config, get, one_route, payment, request, round_trip};
+use crate::support::{Answer, config, eventually, get, one_route, payment, request, round_trip};
 
 const DONE: &str = "HTTP/1.1 200 \r\ncontent-length: 0\r\n\r\n";
 
@@ -38,15 +38,109 @@ async fn a_write_of_unknown_outcome_removes_its_url() {
     }
 }
 
-/// The edge sees the same whether the write never takes effect, or does so after the second read.
 #[tokio::test]
-async fn a_write_that_takes_effect_after_the_edge_has_given_up_leaves_the_old_body_until_a_purge() {
+async fn every_read_is_revalidated_while_a_write_may_yet_take_effect() {
+    for reply in ["not HTTP\r\n\r\n".to_owned(), response(504, "x: y", ""), response(202, "x: y", "")] {
+        for write in [request("PUT", "/pay", &[], "new"), payment()] {
+            let mut rig = Rig::start().await;
+            rig.miss("/other", &[], PUBLIC, "other").await;
+            rig.forward(write, &reply).await;
+            revalidates(&mut rig, "/pay").await;
+            rig.hit("/other", &[]).await;
+        }
+    }
+}
+
+/// Shows that the origin is asked whether `target` has changed, and that a change is seen at once.
+pub(crate) async fn revalidates(rig: &mut Rig, target: &str) {
+    rig.miss(target, &[], &format!("{PUBLIC}\r\netag: \"1\""), "old").await;
+    let (answer, lines) = rig.forward(get(target), "HTTP/1.1 304 \r\n\r\n").await;
+    assert!(answer.body == "old" && lines.contains(&"if-none-match: \"1\"".into()), "{lines:?}");
+    rig.miss(target, &[], PUBLIC, "new").await;
+}
+
+#[tokio::test]
+async fn reads_after_such_a_write_share_the_first_fetch_that_begins_after_they_came() {
     let mut rig = Rig::start().await;
-    rig.forward(request("PUT", "/t", &[], "new"), &response(504, "x: y", "")).await;
-    rig.miss("/t", &[], PUBLIC, "old").await;
-    assert_eq!(rig.hit("/t", &[]).await.body, "old");
-    assert!(rig.0.admin_with("POST", "/purge?prefix=/t").await.ends_with("purged 1\n"));
-    rig.miss("/t", &[], PUBLIC, "new").await;
+    rig.forward(request("PUT", "/t", &[], "new"), &response(202, "x: y", "")).await;
+    let early = rig.0.send(get("/t"));
+    let exchange = rig.1.next().await;
+    let later = [(); 3].map(|()| rig.0.send(get("/t")));
+    rig.0.metric("larkwire_cache_waiting 4").await;
+    exchange.respond(response(200, PUBLIC, "old")).await;
+    assert_eq!(early.await.unwrap().body, "old");
+    rig.1.next().await.respond(response(200, PUBLIC, "new")).await;
+    for answer in later {
+        assert_eq!(answer.await.unwrap().body, "new");
+    }
+    assert_eq!(rig.1.requests(), 3);
+}
+
+#[tokio::test]
+async fn a_cancelled_stream_may_take_effect_at_an_origin_that_has_accepted_a_write() {
+    let mut rig = Rig::start().await;
+    rig.forward(request("PUT", "/other", &[], "new"), DONE).await;
+    rig.miss("/t", &[], PUBLIC, "older").await;
+    let write = rig.0.open(request("PUT", "/t", &[("larkwire-stream", "?1")], ()));
+    let exchange = rig.1.next().await;
+    write.abort();
+    exchange.closed().await;
+    rig.0.metric("larkwire_cache_bytes 0").await;
+    revalidates(&mut rig, "/t").await;
+}
+
+#[tokio::test]
+async fn a_new_edge_shares_its_fetches_while_the_old_one_may_write_and_knows_what_may_yet_take_effect() {
+    let mut rig = Rig::start().await;
+    rig.forward(request("PUT", "/late", &[], "new"), &response(202, "x: y", "")).await;
+    let _open = rig.0.open(request("PUT", "/open", &[], "new"));
+    let write = rig.1.next().await;
+    let old_phone = rig.0.phone.clone();
+    let old = rig.take_over().await;
+    let early = rig.0.send(get("/t"));
+    let exchange = rig.1.next().await;
+    let later = [(); 3].map(|()| rig.0.send(get("/t")));
+    rig.0.metric("larkwire_cache_waiting 4").await;
+    exchange.respond(response(200, &format!("{PUBLIC}\r\netag: \"1\""), "old")).await;
+    assert_eq!(early.await.unwrap().body, "old");
+    let exchange = rig.1.next().await;
+    assert!(!exchange.lines().concat().contains("if-none-match"));
+    exchange.respond(response(200, PUBLIC, "new")).await;
+    for answer in later {
+        assert_eq!(answer.await.unwrap().body, "new");
+    }
+
+    write.respond(DONE).await;
+    drop(old_phone);
+    old.drain().await;
+    eventually("the end of the bar", async || {
+        let mut answer = rig.0.send(get("/t"));
+        tokio::select! {
+            _hit = &mut answer => return true,
+            exchange = rig.1.next() => exchange.respond(response(200, PUBLIC, "new")).await,
+        };
+        answer.await.unwrap();
+        false
+    })
+    .await;
+    revalidates(&mut rig, "/late").await;
+}
+
+#[tokio::test]
+async fn a_payment_that_is_refused_removes_nothing() {
+    let mut rig = Rig::start().await;
+    rig.miss("/pay", &[], PUBLIC, "tile").await;
+    rig.forward(payment(), &response(403, "x: y", "")).await;
+    rig.hit("/pay", &[]).await;
+}
+
+#[tokio::test]
+async fn a_purge_with_a_wildcard_is_refused() {
+    let rig = Rig::start().await;
+    for query in ["prefix=/&host=*.api.test", "prefix=/&host=a.test,b.test", "prefix=/t/*.png"] {
+        let answer = rig.0.admin_with("POST", &format!("/purge?{query}")).await;
+        assert!(answer.contains("400 Bad Request"), "{query}: {answer}");
+    }
 }
 
 #[tokio::test]

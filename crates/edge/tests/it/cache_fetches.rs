@@ -3,7 +3,7 @@
 use larkwire::Body;
 use tokio::task::JoinHandle;
 
-use crate::cache::{CACHED, PUBLIC, cache_status, response};
+use crate::cache::{CACHED, PUBLIC, Rig, STALE, cache_status, response};
 use crate::support::{Answer, Mock, Site, get, next_data, one_route, request};
 
 /// Sends a request for each user, and waits until each has joined the one fetch that is under way.
@@ -61,8 +61,6 @@ async fn those_who_wait_get_only_what_a_hit_would_and_otherwise_fetch_side_by_si
         response(200, &format!("{PUBLIC}\r\nset-cookie: id=ann"), "ann"),
         response(200, &format!("{PUBLIC}, no-cache\r\netag: \"1\""), "ann"),
         response(200, &format!("{PUBLIC}\r\nvary: x-user"), "ann"),
-        response(401, PUBLIC, "ann"),
-        response(500, PUBLIC, "ann"),
     ] {
         let (site, mut backend) = Site::with_mock(CACHED).await;
         let ann = site.send(as_user("ann"));
@@ -78,6 +76,59 @@ async fn those_who_wait_get_only_what_a_hit_would_and_otherwise_fetch_side_by_si
             assert_eq!(answer.await.unwrap().body, user, "{first}");
         }
     }
+}
+
+#[tokio::test]
+async fn after_an_error_that_is_one_callers_alone_one_of_those_who_wait_fetches_for_the_rest() {
+    for status in [401, 500, 503] {
+        let (site, mut backend) = Site::with_mock(CACHED).await;
+        let ann = site.send(as_user("ann"));
+        let exchange = backend.next().await;
+        let waiting = join(&site, &["bob", "cat", "dan"]).await;
+        exchange.respond(response(status, PUBLIC, "ann")).await;
+        assert_eq!(ann.await.unwrap().body, "ann");
+        let exchange = backend.next().await;
+        site.metric("larkwire_cache_waiting 3").await;
+        exchange.respond(response(200, PUBLIC, "tile")).await;
+        for answer in waiting {
+            assert_eq!(answer.await.unwrap().body, "tile");
+        }
+        assert_eq!(backend.requests(), 2);
+    }
+}
+
+#[tokio::test]
+async fn those_who_waited_for_a_fetch_that_failed_get_the_stale_response_that_allows_it() {
+    let mut rig = Rig::start().await;
+    rig.miss("/t", &[], "cache-control: public, max-age=1, stale-if-error=9000", "stale").await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let ann = rig.0.send(as_user("ann"));
+    let exchange = rig.1.next().await;
+    let waiting = join(&rig.0, &["bob", "cat"]).await;
+    exchange.respond(response(503, "x: y", "")).await;
+    for answer in waiting.into_iter().chain([ann]) {
+        assert_eq!(answer.await.unwrap().body, "stale");
+    }
+    assert_eq!(rig.1.requests(), 2);
+}
+
+#[tokio::test]
+async fn a_renewal_that_finds_no_room_leaves_the_stale_response() {
+    let backend = Mock::start();
+    let settings = format!("cache_budget = '1MiB'\n{}", one_route(&[&backend.url], CACHED));
+    let mut rig = Rig(Site::start(&settings).await, backend);
+    let tile = "t".repeat(60_000);
+    rig.miss("/t", &[], &format!("{STALE}, stale-if-error=9000"), &tile).await;
+    let mut arriving = Vec::new();
+    for number in 0..20 {
+        let answer = rig.0.open(get(&format!("/large/{number}")));
+        let mut exchange = rig.1.next().await;
+        exchange.write(format!("HTTP/1.1 200 \r\n{PUBLIC}\r\ncontent-length: 60000\r\n\r\n.")).await;
+        arriving.push((answer.await.unwrap().unwrap(), exchange));
+    }
+    rig.miss("/t", &[], PUBLIC, &tile).await;
+    let (answer, _) = rig.forward(get("/t"), &response(503, "x: y", "")).await;
+    assert!(answer.status == 200 && answer.body == tile);
 }
 
 #[tokio::test]

@@ -1,8 +1,11 @@
 //! The settings by which a route caches an origin that was not made for it.
 
+use std::io::Write;
+
+use flate2::write::GzEncoder;
 use larkwire_edge::Config;
 
-use crate::cache::{PUBLIC, Rig, response};
+use crate::cache::{PUBLIC, Rig, cache_status, response};
 use crate::support::{PREAMBLE, Site, config, folder, get, one_route, request};
 
 const UNMARKED: &str = "content-type: image/png";
@@ -20,7 +23,7 @@ async fn an_ignored_parameter_reaches_the_backend_and_no_key() {
     let reply = response(200, PUBLIC, "dark");
     let (_, lines) = rig.forward(get("/t?access_token=ann&style=dark&sku=1"), &reply).await;
     assert_eq!(lines[0], "GET /t?access_token=ann&style=dark&sku=1 HTTP/1.1");
-    for same in ["/t?style=dark", "/t?style=dark&access_token=bob", "/t?sku&style=dark&sku=2"] {
+    for same in ["/t?style=dark", "/t?style=dark&access_token=bob", "/t?sku&style=dark&access_token=2"] {
         assert_eq!(rig.hit(same, &[]).await.body, "dark");
     }
     let others = [
@@ -106,6 +109,116 @@ async fn a_statement_that_is_withdrawn_takes_its_responses_with_it() {
     rig.hit("/t", &[]).await;
     rig.0.edge.reload(&config(rig.0.folder.path(), &one_route(&[&rig.1.url], "cache = true"))).unwrap();
     rig.miss("/t", &[], UNMARKED, "checked").await;
+}
+
+#[tokio::test]
+async fn a_response_is_found_only_under_the_statement_that_let_it_be_stored() {
+    const TTL: &str = "cache_default_ttl = '1h'";
+    let rider = &[("x-rider", "ann")];
+    for (before, after, asked) in [
+        ("cache_is_public = true", "", rider),
+        ("ignored_headers = ['x-rider']", "", rider),
+        ("", "credential_headers = ['x-request-id']", &[("x-request-id", "ann")]),
+    ] {
+        let mut rig = rig(&format!("{TTL}\n{before}")).await;
+        rig.miss("/home", asked, UNMARKED, "Ann's").await;
+        rig.hit("/home", &[]).await;
+        rig.reload(&format!("cache = true\n{TTL}\n{after}"));
+        rig.miss("/home", &[], UNMARKED, "sign in").await;
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_repeats_an_ignored_parameter_neither_gets_nor_leaves_a_stored_response() {
+    let mut rig = rig(BY_TOKEN).await;
+    for target in ["/t?sku=1&sku=2&x=7", "/t?sku&access_token=1&x=7&%73ku"] {
+        let (answer, _) = rig.forward(get(target), &response(200, PUBLIC, "x was not read")).await;
+        assert_eq!(cache_status(&answer), "fwd=bypass");
+    }
+    rig.miss("/t?x=7", &[], PUBLIC, "tile").await;
+}
+
+#[tokio::test]
+async fn a_token_is_found_in_a_body_that_is_escaped_or_compressed() {
+    let mut rig = rig(BY_TOKEN).await;
+    for (token, body) in [
+        ("ann%2Fsecret%3D", r"ann\/secret\u003d"),
+        ("ann/secret=", "ann%2fsecret%3d"),
+        ("ann.secret", "ann&#46;secret"),
+        ("a1", "/t?access_token=a1"),
+    ] {
+        rig.miss(&format!("/style?access_token={token}"), &[], PUBLIC, body).await;
+    }
+    rig.miss("/style", &[], PUBLIC, "with no token").await;
+
+    for (path, coding, text, is_shared) in [
+        ("/a", "gzip", "/t?access_token=anns-secret", false),
+        ("/b", "gzip", "a tile", true),
+        ("/c", "br", "not what it says", false),
+        ("/d", "unheard-of", "a tile", false),
+    ] {
+        let mut gzip = GzEncoder::new(Vec::new(), flate2::Compression::default());
+        gzip.write_all(text.as_bytes()).unwrap();
+        let body = gzip.finish().unwrap();
+        let head = format!(
+            "HTTP/1.1 200 \r\n{PUBLIC}\r\ncontent-encoding: {coding}\r\ncontent-length: {}\r\n\r\n",
+            body.len()
+        );
+        let anns = rig.0.open(get(&format!("{path}?access_token=anns-secret")));
+        rig.1.next().await.respond([head.as_bytes(), &body].concat()).await;
+        assert_eq!(anns.await.unwrap().unwrap().into_body().bytes(1000).await.unwrap(), body);
+        if is_shared {
+            let hit = rig.0.open(get(path)).await.unwrap().unwrap();
+            assert_eq!(hit.headers()["cache-status"], "larkwire; hit");
+        } else {
+            rig.miss(path, &[], PUBLIC, "with no token").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_guessed_lifetime_is_capped_and_never_given_to_what_may_not_have_one() {
+    const OLD: &str = "last-modified: Sat, 01 Jan 2000 00:00:00 GMT";
+    for (rules, status, fields, is_hit) in [
+        ("cache_default_ttl = '1h'", 404, "age: 3000", true),
+        ("cache_default_ttl = '1h'", 404, "age: 3601", false),
+        ("cache_default_ttl = '1h'", 200, "pragma: no-cache", false),
+        ("cache_default_ttl = '1h'", 302, "location: /maintenance", false),
+        ("cache_is_public = true", 307, "location: /maintenance", false),
+        ("", 302, "cache-control: public", true),
+        ("", 200, "cache-control: public\r\nage: 80000", true),
+        ("", 200, "cache-control: public\r\nage: 90000", false),
+    ] {
+        let mut rig = rig(rules).await;
+        rig.forward(get("/t"), &response(status, &format!("{OLD}\r\n{fields}"), "old")).await;
+        if is_hit {
+            rig.hit("/t", &[]).await;
+        } else {
+            rig.miss("/t", &[], PUBLIC, "new").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_write_reaches_its_url_under_every_list_of_ignored_parameters_that_a_reload_brings() {
+    let cached = format!("cache = true\n{BY_TOKEN}");
+    let write = || request("PUT", "/t?access_token=editor", &[], "new");
+    let done = response(200, UNMARKED, "");
+    for meanwhile in ["", "cache = true"] {
+        let mut rig = rig(BY_TOKEN).await;
+        rig.miss("/t", &[], PUBLIC, "old").await;
+        rig.reload(meanwhile);
+        rig.forward(write(), &done).await;
+        let open = rig.0.send(write());
+        let exchange = rig.1.next().await;
+        rig.reload(&cached);
+        rig.miss("/t", &[], PUBLIC, "new").await;
+        rig.reload(&cached);
+        rig.hit("/t", &[]).await;
+        exchange.respond(&done).await;
+        open.await.unwrap();
+        rig.miss("/t", &[], PUBLIC, "newer").await;
+    }
 }
 
 #[test]

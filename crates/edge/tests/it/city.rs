@@ -10,7 +10,7 @@ use std::sync::Arc;
 use larkwire_edge::{Config, Edge};
 use parking_lot::Mutex;
 
-use crate::cache::{PUBLIC, cache_status, response};
+use crate::cache::{PUBLIC, cache_status, response, take_over};
 use crate::support::{Answer, Mock, PREAMBLE, Site, config, connect, folder, get, one_route, request, soon};
 
 const LOAN: &str = "fwd=miss; detail=neighbour";
@@ -184,13 +184,8 @@ async fn an_edge_that_takes_over_knows_what_the_old_one_had_purged_and_borrows_t
             let kept = city.borrowed("/kept").await;
             let settings = city.settings(&city.edges[0]);
             let site = &mut city.edges[0];
-            let address = site.edge.local_addr();
-            let text = format!("{PREAMBLE}{settings}").replace("127.0.0.1:0", &address.to_string());
-            let new =
-                Edge::take_over(Config::parse(&text, site.folder.path()).unwrap(), || ()).await.unwrap();
             // An old edge that stayed would hold up the next round's take-over.
-            std::mem::replace(&mut site.edge, new).drain().await;
-            site.phone = connect(address, site.folder.path()).await.unwrap();
+            take_over(site, &settings).await.drain().await;
             let answer = site.ask(get(&kept)).await;
             if cache_status(&answer) == LOAN && edition(&answer) == 1 {
                 return;
@@ -199,6 +194,42 @@ async fn an_edge_that_takes_over_knows_what_the_old_one_had_purged_and_borrows_t
     };
     soon("a loan of what was fetched before the new edge began", draw).await;
     assert!(edition(&city.edges[0].ask(get(&purged)).await) > 1);
+}
+
+#[tokio::test]
+async fn an_owner_whose_pool_leads_elsewhere_lends_nothing() {
+    let mut city = City::start(&[1, 1], "cache = true").await;
+    city.borrowed("/before").await;
+    let staging = Origin::start();
+    let settings = city.settings(&city.edges[1]);
+    lends_nothing_under(&city, &settings.replace(&city.origin.url, &staging.url)).await;
+}
+
+/// Gives edge 1 other `settings`, and has edge 0 ask for new tiles.
+async fn lends_nothing_under(city: &City, settings: &str) {
+    let owner = &city.edges[1];
+    owner.edge.reload(&config(owner.folder.path(), settings)).unwrap();
+    for tile in 0..40 {
+        assert_eq!(cache_status(&city.edges[0].ask(get(&format!("/after/{tile}"))).await), "fwd=miss");
+    }
+}
+
+#[tokio::test]
+async fn a_reload_that_caches_another_route_leaves_what_may_be_borrowed() {
+    let mut city = City::start(&[1, 1], "cache = true\npath = '/t'").await;
+    let draw = async {
+        loop {
+            let tile = city.borrowed("/t").await;
+            let site = &city.edges[0];
+            let more = format!("{}[[route]]\npath = '/f{}'\ncache = true", city.settings(site), city.drawn);
+            site.edge.reload(&config(site.folder.path(), &more)).unwrap();
+            let answer = site.ask(get(&tile)).await;
+            if cache_status(&answer) == LOAN && edition(&answer) == 1 {
+                return;
+            }
+        }
+    };
+    soon("a loan of what was fetched before the reload", draw).await;
 }
 
 #[tokio::test]

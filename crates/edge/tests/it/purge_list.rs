@@ -4,8 +4,8 @@ use std::fs;
 
 use larkwire_edge::{Config, Edge};
 
-use crate::cache::{CACHED, PUBLIC, Rig, response};
-use crate::support::{Mock, PREAMBLE, Site, config, connect, folder, get, one_route};
+use crate::cache::{CACHED, PUBLIC, Rig, response, take_over};
+use crate::support::{Mock, PREAMBLE, Site, config, folder, get, one_route};
 
 fn settings(list: &str, backend: &Mock) -> String {
     format!("purge_list = '{list}'\n{}", one_route(&[&backend.url], CACHED))
@@ -48,6 +48,16 @@ async fn each_new_line_is_applied_once_and_a_line_that_was_missed_empties_the_ca
 }
 
 #[tokio::test]
+async fn a_list_that_stays_empty_raises_the_alert_and_empties_the_cache_once() {
+    let mut rig = with_file("1 /fonts\n", 1).await;
+    fill(&mut rig, &["/t"]).await;
+    publish(&rig.0, "# purges\n", "failing 1").await;
+    fill(&mut rig, &["/t"]).await;
+    publish(&rig.0, "2 /fonts\n", "failing 0").await;
+    rig.hit("/t", &[]).await;
+}
+
+#[tokio::test]
 async fn a_list_that_is_gone_or_bad_stops_no_hit_and_no_other_purge() {
     let mut rig = with_file("1 /\n", 1).await;
     fill(&mut rig, &["/a", "/b", "/c"]).await;
@@ -63,6 +73,30 @@ async fn a_list_that_is_gone_or_bad_stops_no_hit_and_no_other_purge() {
     publish(&rig.0, "1 /\n2 /a\n3 /b\n", "failing 0").await;
     fill(&mut rig, &["/a"]).await;
     rig.hit("/c", &[]).await;
+}
+
+#[tokio::test]
+async fn a_list_that_is_short_for_one_reading_repeats_no_purge() {
+    let mut lists = Mock::start();
+    let backend = Mock::start();
+    let mut rig = Rig(Site::start(&settings(&format!("{}/purges", lists.url), &backend)).await, backend);
+    let (text, latest) = tokio::sync::watch::channel(("", "1 /\n2 /fonts\n".to_owned()));
+    tokio::spawn(async move {
+        let mut known = latest.borrow().1.clone();
+        loop {
+            let exchange = lists.next().await;
+            let (short, whole) = latest.borrow().clone();
+            let is_new = std::mem::replace(&mut known, whole.clone()) != whole;
+            exchange.ok(if is_new { short } else { &whole }).await;
+        }
+    });
+    rig.0.metric("larkwire_purge_list_position 2").await;
+    fill(&mut rig, &["/t"]).await;
+    for (number, short) in (3..).zip(["", "1 /\n", "1 /\n2 /"]) {
+        text.send_modify(|text| *text = (short, format!("{}{number} /fonts\n", text.1)));
+        rig.0.metric(&format!("larkwire_purge_list_position {number}")).await;
+        rig.hit("/t", &[]).await;
+    }
 }
 
 #[tokio::test]
@@ -107,12 +141,7 @@ async fn a_new_edge_keeps_the_old_ones_cache_but_for_what_the_list_has_gained() 
     let folder = rig.0.folder.path().to_owned();
     // The old edge never sees this list.
     fs::write(folder.join("longer"), "1 /\n2 /a\n").unwrap();
-    let address = rig.0.edge.local_addr();
-    let text =
-        format!("{PREAMBLE}{}", settings("longer", &rig.1)).replace("127.0.0.1:0", &address.to_string());
-    let new = Edge::take_over(Config::parse(&text, &folder).unwrap(), || ()).await.unwrap();
-    rig.0.phone = connect(address, &folder).await.unwrap();
-    let _old = std::mem::replace(&mut rig.0.edge, new);
+    let _old = take_over(&mut rig.0, &settings("longer", &rig.1)).await;
     rig.0.metric("larkwire_purge_list_position 2").await;
     rig.hit("/b", &[]).await;
     assert_eq!(rig.forward(get("/a"), &response(200, PUBLIC, "new")).await.0.body, "new");

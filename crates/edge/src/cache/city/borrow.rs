@@ -19,7 +19,7 @@ use crate::cache::entry::Entry;
 use crate::cache::fetch::may_widen;
 use crate::cache::key::Key;
 use crate::cache::policy::Ground;
-use crate::cache::rights::Source;
+use crate::cache::rights::{Ending, Source};
 use crate::cache::room::Kept;
 use crate::cache::store::{Found, Ticket};
 use crate::cache::{Asked, Cache, Usable, WAIT_LIMIT, Waited};
@@ -59,18 +59,21 @@ struct Toward<'a> {
 }
 
 impl Cache {
-    pub(in crate::cache) async fn borrow(&self, asked: Asked<'_>) -> Borrowed {
+    pub(in crate::cache) async fn borrow(&self, asked: Asked<'_>, deadline: Instant) -> Borrowed {
         let Asked { head, route, wish } = asked;
         if !self.city.has_owner_of(&Key::new(head, route), self.worker) {
             return Borrowed::Nothing(Origin::Unasked);
         }
-        let ticket = match self.wait_for_others(asked, Source::Neighbour).await {
+        let ticket = match self.wait_for_others(asked, Source::Neighbour, deadline).await {
             Waited::Served(usable) => return Borrowed::Served(usable),
             Waited::MustFetch(ticket) => ticket,
         };
         let entry = match self.ask_owner(asked, &ticket).await {
             Ok(entry) => entry,
-            Err(origin) => return Borrowed::Nothing(origin),
+            Err(origin) => {
+                ticket.end_as(Ending::Unlent);
+                return Borrowed::Nothing(origin);
+            }
         };
         if let Some(age) = entry.age_if_usable(&wish, Ground::Fresh) {
             self.keep_if_hot(asked, &ticket, &entry);
@@ -97,6 +100,7 @@ impl Cache {
         ask.route = route.rules.name();
         ask.resource = ticket.key().parts().0.into();
         ask.unchanged_for_us = (unchanged_for - unchanged_for / CLOCK_PARTS).as_micros() as u64;
+        ask.backends = view.backends_of(route).into();
         ask.coding = coding.map_or("", Coding::name).into();
 
         let toward = Toward { view: &view, place, route };
@@ -153,8 +157,7 @@ impl Cache {
         if head.offer.is_some() {
             copy.packings().copy(entry.packings(), entry.body().len(), self.store.room());
         }
-        let entry = &Arc::new(copy);
-        ticket.put(head, route, entry.clone());
+        let entry = &ticket.put(head, route, copy);
         let (key, _) = self.store.find(head, route);
         let bytes = entry.bytes() + key.bytes();
         let oldest = self.city.copies.lock().keep((key, Arc::downgrade(entry)), bytes);

@@ -73,7 +73,7 @@ impl Cache {
         Ok(Response::new(Body::new(StreamBody::new(frames))))
     }
 
-    /// `None` unless this edge would store the response under the same key, and so on the same terms.
+    /// `None` unless this edge would store the response under the same key, and so on the same terms, and from the same origin.
     fn understand(
         &self,
         ask: &Ask,
@@ -85,6 +85,11 @@ impl Cache {
             Cache::covers(&head, route) && Key::new(&head, route).parts().0 == ask.resource
         };
         let route = routes.into_iter().find(is_same)?;
+        let view = self.city.views[self.worker].load_full()?;
+        let backends = view.backends_of(&route);
+        if !ask.backends.iter().any(|backend| backends.binary_search(backend).is_ok()) {
+            return None;
+        }
         let mut wish = Wish::of(&head, &route.rules.caching)?;
         wish.extent = Extent::Whole;
         if Safeguard::LoanAge.holds() {
@@ -116,12 +121,13 @@ impl Cache {
 
     async fn find_or_fetch(&self, asked: Asked<'_>) -> Result<Arc<Entry>, Origin> {
         let Asked { head, route, wish } = asked;
-        let mut ticket = match self.wait_for_others(asked, Source::Origin).await {
+        let mut ticket = match self.wait_for_others(asked, Source::Origin, Instant::now() + WAIT_LIMIT).await
+        {
             Waited::Served(usable) => return Ok(usable.entry),
             Waited::MustFetch(ticket) => ticket,
         };
-        let has_right = ticket.last_change.is_some();
-        if !has_right || !asked.gains_by_waiting(&ticket.found) {
+        let will_last = ticket.last_change.is_some();
+        if !will_last || !asked.gains_by_waiting(&ticket.found) {
             return Err(Origin::Unasked);
         }
         // What the neighbour has purged must not be confirmed by a 304.

@@ -58,6 +58,10 @@ impl List {
 }
 
 impl Line {
+    fn text(&self) -> String {
+        format!("{} {}", self.prefix, self.host.as_deref().unwrap_or_default()).trim_end().into()
+    }
+
     /// `None` for an empty line, a comment or a spreadsheet's heading.
     fn parse(row: &[u8]) -> Result<Option<Self>, String> {
         let row = match str::from_utf8(row) {
@@ -76,7 +80,7 @@ impl Line {
         let Some(number) = number.parse().ok().filter(|&number| number > 0) else {
             return Err(format!("it does not begin with a whole number above 0: {FORM}"));
         };
-        if !prefix.starts_with('/') || prefix.ends_with('*') {
+        if !is_prefix(prefix.as_bytes()) {
             return Err(format!("a prefix begins with `/` and has no wildcard: {FORM}"));
         }
         Ok(Some(Self { number, prefix: prefix.into(), host: host.map(host_name).transpose()? }))
@@ -95,10 +99,22 @@ fn words(row: &str) -> Vec<&str> {
     });
     let words =
         cells.map(|cell| cell.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(cell));
-    words.filter(|word| !word.is_empty()).take_while(|word| !word.starts_with('#')).collect()
+    words.filter(|word| !word.is_empty()).take_while(|word| !begins_comment(word)).collect()
 }
 
-fn host_name(text: &str) -> Result<String, String> {
+/// What a spreadsheet writes for a formula that has failed, such as `#VALUE!` or `#N/A`, does not.
+fn begins_comment(word: &str) -> bool {
+    let is_error =
+        word == "#N/A" || word.ends_with(['!', '?']) && word.len() > 3 && word == word.to_uppercase();
+    word.starts_with('#') && !is_error
+}
+
+/// A star at the start of a segment, or at the end, was meant as a wildcard.
+pub(crate) fn is_prefix(text: &[u8]) -> bool {
+    text.starts_with(b"/") && !text.ends_with(b"*") && memchr::memmem::find(text, b"/*").is_none()
+}
+
+pub(crate) fn host_name(text: &str) -> Result<String, String> {
     let authority = text.parse::<Authority>();
     match authority.as_ref().map(|authority| authority.host().trim_end_matches('.')) {
         Ok(name) if !text.contains(['*', '@', ',', ';']) && !name.is_empty() => Ok(name.to_ascii_lowercase()),
@@ -115,23 +131,34 @@ impl Applied {
         self.position
     }
 
+    /// Whether a reading lacks the last lines that have been applied, as while its file is being written.
+    pub(super) fn is_ahead_of(&self, list: &List) -> bool {
+        let is_cut = |line: &Line| {
+            let begins = |whole: &Line| whole.number == line.number && whole.text().starts_with(&line.text());
+            !self.lines.contains(line) && self.lines.iter().any(begins)
+        };
+        list.lines.iter().map(|line| line.number).max() < self.lines.iter().map(|line| line.number).max()
+            || list.is_open && list.lines.last().is_some_and(is_cut)
+    }
+
     /// Says what to purge for the latest reading.
     ///
     /// A line is known by all of its text. So one that was read half written, is corrected or comes late is not missed.
     pub(super) fn advance<'a>(&mut self, list: &'a List) -> News<'a> {
+        let has_lost_lines = self.is_ahead_of(list);
         let lines = &list.lines;
         let known = std::mem::replace(&mut self.lines, lines.iter().cloned().collect());
         let numbers = lines.iter().map(|line| line.number);
         let Some((lowest, highest)) = numbers.clone().min().zip(numbers.max()) else {
-            return News::Lines(Vec::new());
+            return if has_lost_lines { News::Gap } else { News::Lines(Vec::new()) };
         };
-        let position = std::mem::replace(&mut self.position, highest);
+        self.position = highest;
         let is_cut = list.is_open && lines.last().is_some_and(|last| last.number == highest);
-        if lowest - 1 > std::mem::replace(&mut self.sure_position, highest - u64::from(is_cut)) {
+        let sure_position = std::mem::replace(&mut self.sure_position, highest - u64::from(is_cut));
+        if has_lost_lines || lowest - 1 > sure_position {
             return News::Gap;
         }
-        let has_begun_anew = highest < position;
-        News::Lines(lines.iter().filter(|line| has_begun_anew || !known.contains(line)).collect())
+        News::Lines(lines.iter().filter(|line| !known.contains(line)).collect())
     }
 }
 
@@ -184,6 +211,8 @@ mod tests {
                 "7 /a b c",
                 "7 /a .",
                 "7 https://a/b",
+                "#VALUE! /a",
+                "#N/A /a",
             ];
             let place = random.random_range(1..=rows.len());
             rows.insert(place, bad.choose(random).unwrap().to_string());
@@ -228,10 +257,14 @@ mod tests {
     }
 
     #[test]
-    fn a_list_that_begins_anew_counts_in_full() {
-        let mut applied = Applied::default();
-        applied.advance(&List::parse(b"1 /tiles\n2 /fonts"));
-        let anew = List::parse(b"1 /tiles");
-        assert_eq!(applied.advance(&anew), News::Lines(vec![&anew.lines[0]]));
+    fn a_list_that_has_lost_its_last_lines_purges_all_once() {
+        for short in ["", "# purges\n", "1 /tiles\n", "1 /tiles\n2 /", "1 /tiles\n2 /fonts a.te"] {
+            let mut applied = Applied::default();
+            applied.advance(&List::parse(b"1 /tiles\n2 /fonts a.test\n"));
+            let short = List::parse(short.as_bytes());
+            assert!(applied.is_ahead_of(&short));
+            assert_eq!(applied.advance(&short), News::Gap);
+            assert_eq!(applied.advance(&short), News::Lines(Vec::new()));
+        }
     }
 }

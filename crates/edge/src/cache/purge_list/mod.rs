@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::lines::{Applied, List, MOST_BYTES, News};
+pub(crate) use self::lines::{host_name, is_prefix};
 use self::standing::{Standing, Verdict};
 use super::key::Scope;
 use super::store::Store;
@@ -31,6 +32,9 @@ use crate::source::{Reader, Source};
 const READ_EVERY: Duration = Duration::from_millis(500);
 /// While a reading hangs, another begins this often, so that the list is read soon after it is back.
 const RETRY_EVERY: Duration = Duration::from_secs(2);
+/// A list that has lost its last lines is taken as being rewritten for this long. It ends within one wait for the list.
+const SHORT_FOR: Duration = Duration::from_millis(1900);
+const EMPTIED: &str = "it has lost all of its lines: keep the last one when you trim it, or add one";
 /// How long one verdict serves all requests, so that hits take no lock.
 const VERDICT_HOLDS: Duration = Duration::from_millis(100);
 /// In place of a time, if there is no list.
@@ -63,6 +67,13 @@ struct State {
     fault: Option<String>,
     /// That, or why the latest reading failed.
     trouble: Option<String>,
+}
+
+/// What has been made of a reading.
+enum Taken {
+    Applied,
+    /// It has lost lines, and may be half written.
+    Short,
 }
 
 impl PurgeList {
@@ -168,24 +179,37 @@ impl Shared {
         let progress = Arc::new(Mutex::new(progress));
         self.update(|state| state.content = applied);
         let mut has_read = false;
+        let mut short_since = None;
         let read = async |began| (began, reader.read().await);
         let mut last_began = Instant::now();
         let mut latest_taken = last_began;
         let mut readings = FuturesUnordered::from_iter([read(last_began)]);
         loop {
             let due = last_began + if readings.is_empty() { READ_EVERY } else { RETRY_EVERY };
+            let due = match short_since.map(|since| since + SHORT_FOR) {
+                Some(end) if last_began < end => due.min(end),
+                _ => due,
+            };
             tokio::select! {
                 biased;
                 Some((began, reading)) = readings.next() => {
                     // An earlier reading may end after a later one, and knows less.
                     if began >= latest_taken {
                         latest_taken = began;
+                        let takes_short = short_since.is_some_and(|since| began >= since + SHORT_FOR);
                         let outcome = match reading {
-                            Ok(content) => self.apply(content, &progress, has_read).await,
+                            Ok(content) => self.apply(content, &progress, has_read, takes_short).await,
                             Err(cause) => Err(cause),
                         };
-                        has_read |= outcome.is_ok();
-                        self.conclude(&name, began, outcome);
+                        if let Ok(Taken::Short) = outcome {
+                            short_since.get_or_insert(began);
+                            continue;
+                        }
+                        if outcome.is_ok() {
+                            has_read = true;
+                            short_since = None;
+                        }
+                        self.conclude(&name, began, outcome.map(drop));
                     }
                     continue;
                 }
@@ -207,13 +231,15 @@ impl Shared {
         content: Bytes,
         progress: &Arc<Mutex<Applied>>,
         has_read: bool,
-    ) -> Result<(), String> {
+        takes_short: bool,
+    ) -> Result<Taken, String> {
         if has_read && self.update(|state| state.content.clone()).is_some_and(|known| known == content) {
-            return Ok(());
+            return Ok(Taken::Applied);
         }
         let store = self.store.clone();
         let progress = progress.clone();
         let text = content.clone();
+        let runtime = Handle::current();
         let purge = move || {
             let list = List::parse(&text);
             if let Some(fault) = &list.fault
@@ -222,6 +248,9 @@ impl Shared {
                 return Err(fault.clone());
             }
             let mut progress = progress.lock();
+            if progress.is_ahead_of(&list) && !takes_short {
+                return Ok(None);
+            }
             let scopes = match progress.advance(&list) {
                 News::Lines(news) => Vec::from_iter(
                     news.into_iter()
@@ -230,18 +259,19 @@ impl Shared {
                 News::Gap if Safeguard::PurgeGap.holds() => vec![Scope::everything()],
                 News::Gap => Vec::new(),
             };
-            let responses = store.purge(&scopes);
-            tracing::info!(position = progress.position(), responses, "applied the purge list");
-            Ok((progress.position(), list.fault))
+            tracing::info!(position = progress.position(), purges = scopes.len(), "applying the purge list");
+            store.purge_and_sweep(scopes, &runtime);
+            let is_emptied = list.lines.is_empty() && progress.position() > 0;
+            Ok(Some((progress.position(), if is_emptied { Some(EMPTIED.into()) } else { list.fault })))
         };
-        let (position, fault) =
-            tokio::task::spawn_blocking(purge).await.map_err(|error| error.to_string())??;
+        let purged = tokio::task::spawn_blocking(purge).await.map_err(|error| error.to_string())??;
+        let Some((position, fault)) = purged else { return Ok(Taken::Short) };
         self.update(|state| {
             state.content = content;
             state.position = position;
             state.fault = fault;
         });
-        Ok(())
+        Ok(Taken::Applied)
     }
 
     fn conclude(&self, name: &str, began: Instant, outcome: Result<(), String>) {
