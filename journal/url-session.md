@@ -46,3 +46,17 @@ Linux chooses a protocol before it has the task. So the protocol itself hands on
 
 Speaking on Foundation's queue brings one fault of the stock session with it. In 6.0, `cancel()` waits for that queue, so cancelling `data(for:)` just as it completes can
 deadlock. Foundation mended that in its commit c5022dea. Before, the same race crashed.
+
+## Another host's redirect to one of ours
+
+Linux's own protocol follows a redirect without asking any protocol again, so a login service could lead a pinned app to an unpinned server.
+
+| Option | Result |
+| --- | --- |
+| Put a delegate of ours on the task | Foundation stops the process if a delegate is set after `resume`, and a protocol sees no task before that |
+| Refuse every other host in a session with pins | Safe, but maps and logins stop working |
+| Have an inner session send one request at a time, with no redirects, cookies or passwords | Chosen. `Exchange` already follows all three, so `SystemLeg` only gives it a head and a body |
+
+We first made an inner session for each request, and Foundation aborted the process on releasing one. They are shared now.
+
+This is done only on Linux, and only for a client with pins or roots. A protocol cannot carry an upload or download task there, so those are refused.

@@ -15,7 +15,7 @@ final class Delivery: @unchecked Sendable {
     }
 
     /// Linux's Foundation 6.0 gives a completion handler only the last piece of a body.
-    let takesPieces: Bool
+    let isReadByDelegate: Bool
     private weak var loader: URLProtocol?
     private let state = Locked(State())
     #if canImport(FoundationNetworking)
@@ -28,7 +28,7 @@ final class Delivery: @unchecked Sendable {
     /// Call it from `startLoading`.
     init(to loader: URLProtocol) {
         self.loader = loader
-        takesPieces = isAppleFoundation || loader.request.isStream && loader.task?.isReadByDelegate == true
+        isReadByDelegate = !isAppleFoundation && loader.task?.isReadByDelegate == true
         #if canImport(FoundationNetworking)
         queue = loader.task?.loadingQueue
         #endif
@@ -82,6 +82,9 @@ final class Delivery: @unchecked Sendable {
 
     /// - Parameter hasWritten: A server has answered a write of this task, so no failure says that nothing ran.
     func fail(_ failure: Error, hasWritten: Bool = false) {
+        if let ofTheSystem = failure as? SystemLeg.Failure {
+            return tell { $0.urlProtocol($1, didFailWithError: ofTheSystem.cause) }
+        }
         var outcome = failure as? RequestError ?? .Cancelled
         if case .NotProcessed(let kind, let reason) = outcome, let request = loader?.request,
            hasWritten || followsWrite || request.declaresHandle {

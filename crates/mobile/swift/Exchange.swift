@@ -12,17 +12,18 @@ final class Exchange {
 
     private let installation: Installation
     private let configuration: URLSessionConfiguration
+    /// For a task that begins at another host, the session in which the system sends its requests to such hosts.
+    private let system: URLSession?
     private let delivery: Delivery
     private var request: URLRequest
     private var cookies: TaskCookies
     private var hasWritten = false
 
-    private var timeoutMs: Int64 {
-        let limit = request.hasOwnTimeout ? request.timeoutInterval : configuration.timeoutIntervalForRequest
-        return Int64(exactly: (max(limit, 0) * 1000).rounded(.up)) ?? 0
-    }
+    private var timeout: TimeInterval { request.hasOwnTimeout ? request.timeoutInterval : configuration.timeoutIntervalForRequest }
+    private var timeoutMs: Int64 { Int64(exactly: (max(timeout, 0) * 1000).rounded(.up)) ?? 0 }
 
-    init(_ installation: Installation, _ configuration: URLSessionConfiguration, request: URLRequest, delivery: Delivery) {
+    init(_ installation: Installation, _ configuration: URLSessionConfiguration, system: URLSession?, request: URLRequest, delivery: Delivery) {
+        self.system = system
         self.installation = installation
         self.configuration = configuration
         self.delivery = delivery
@@ -46,14 +47,7 @@ final class Exchange {
             var failures = 0
             for _ in 0...Self.mostFollowUps {
                 try Task.checkCancellation()
-                let source = source()
-                // Once the call has started, a failure can no longer say that nothing left.
-                // A declared stream's writer may wait for the response, and a pipe opens only once it has a writer.
-                if let source, !request.isStream { try await timed(source, source.open) }
-                let call = try start()
-                onCall(call)
-                let next = try await whileUploading(source, to: call) { try await answer(call, source, &failures) }
-                guard let next else { return }
+                guard let next = try await send(&failures, onCall) else { return }
                 request = next
             }
             throw RequestError.OutcomeUnknown(kind: .server, reason: "too many redirects or passwords", handle: nil)
@@ -62,7 +56,28 @@ final class Exchange {
         }
     }
 
+    /// Sends the request in hand, and gives the one that is to follow it.
+    private func send(_ failures: inout Int, _ onCall: (Call) -> Void) async throws -> URLRequest? {
+        if let system, !installation.lists(request.url) {
+            var timed = request
+            timed.timeoutInterval = timeout
+            let leg = SystemLeg(timed, in: system)
+            defer { leg.close() }
+            return try await answer(leg.head(), leg.body, nil, &failures)
+        }
+        let source = source()
+        // Once the call has started, a failure can no longer say that nothing left.
+        // A declared stream's writer may wait for the response, and a pipe opens only once it has a writer.
+        if let source, !request.isStream { try await timed(source, source.open) }
+        let call = try start()
+        onCall(call)
+        return try await whileUploading(source, to: call) { try await answer(call.head(), call.body(), source, &failures) }
+    }
+
     private func check() throws {
+        if system != nil && (delivery.task is URLSessionUploadTask || delivery.task is URLSessionDownloadTask) {
+            throw refusal("on Linux this task's redirects would escape Config.pins and Config.rootPem: use a data task, or a session without Larkwire")
+        }
         if request.declaresHandle && request.payment == nil {
             throw refusal("the header larkwire-handle is damaged: set the request's `payment` instead")
         }
@@ -123,8 +138,8 @@ final class Exchange {
     }
 
     /// Hands the response to the app, or gives the request that is to follow it.
-    private func answer(_ call: Call, _ source: StreamPieces?, _ failures: inout Int) async throws -> URLRequest? {
-        let head = try await call.head()
+    private func answer<Body: AsyncSequence>(_ head: Head, _ body: Body, _ source: StreamPieces?, _ failures: inout Int) async throws -> URLRequest?
+    where Body.Element == Data {
         hasWritten = hasWritten || !request.isRead
         guard let url = request.url, let response = HTTPURLResponse(head, from: url) else { throw refusal("the request has no URL") }
         let new = storeCookies(of: head, from: url)
@@ -138,7 +153,7 @@ final class Exchange {
             if isAppleFoundation {
                 RedirectedCookies.keep(cookies, of: delivery.task)
                 delivery.propose(next, after: response)
-            } else if var next = await delivery.approve(next, after: response), installation.lists(next.url) {
+            } else if var next = await delivery.approve(next, after: response), system != nil || installation.lists(next.url) {
                 cookies.fill(&next)
                 return next
             }
@@ -147,7 +162,7 @@ final class Exchange {
             failures += 1
             return next
         }
-        try await deliver(response, call.body())
+        try await deliver(response, body)
         return nil
     }
 
@@ -185,7 +200,7 @@ final class Exchange {
         else { return nil }
         let realm = offer.value.range(of: #"(?i)(?<=realm=")[^"]*"#, options: .regularExpression).map { String(offer.value[$0]) }
         let space = URLProtectionSpace(
-            host: url.host ?? "", port: url.port ?? 443, protocol: "https", realm: realm,
+            host: url.host ?? "", port: url.port ?? (url.scheme == "http" ? 80 : 443), protocol: url.scheme, realm: realm,
             authenticationMethod: NSURLAuthenticationMethodHTTPBasic)
         // Linux's Foundation takes no two spaces for equal.
         let storage = failures == 0 ? configuration.urlCredentialStorage : nil
@@ -200,8 +215,8 @@ final class Exchange {
         return next
     }
 
-    private func deliver(_ response: HTTPURLResponse, _ body: BodyChunks) async throws {
-        if delivery.takesPieces {
+    private func deliver<Body: AsyncSequence>(_ response: HTTPURLResponse, _ body: Body) async throws where Body.Element == Data {
+        if isAppleFoundation || delivery.isReadByDelegate && (request.isStream || system != nil) {
             delivery.begin(response)
             for try await chunk in body { await delivery.load(chunk) }
         } else {
@@ -210,6 +225,8 @@ final class Exchange {
             delivery.begin(response)
             await delivery.load(whole)
         }
+        // A cancelled sequence may end as if it were whole.
+        try Task.checkCancellation()
         delivery.finish()
     }
 }

@@ -33,8 +33,7 @@ public class LarkwireProtocol: URLProtocol {
     private lazy var successor: URLProtocol? = {
         #if canImport(FoundationNetworking)
         guard let task, !Self.canInit(with: task) else { return nil }
-        let classes = (task.owningSession?.configuration ?? .default).protocolClasses ?? []
-        let later = classes.dropFirst(classes.firstIndex { $0 == Self.self }.map { $0 + 1 } ?? 0)
+        let later = Self.laterClasses(in: task.owningSession?.configuration ?? .default)
         let next = later.compactMap { $0 as? URLProtocol.Type }.first { $0.canInit(with: task) }
         return next?.init(task: task, cachedResponse: cachedResponse, client: nil)
         #else
@@ -64,14 +63,21 @@ public class LarkwireProtocol: URLProtocol {
     }
 
     override public class func canInit(with request: URLRequest) -> Bool {
-        request.declaresHandle || installation?.lists(request.url, schemes: hasPins ? ["https", "wss"] : ["https"]) == true
+        if request.declaresHandle { return true }
+        guard let installation else { return false }
+        guard hasPins || hasRoots else { return installation.lists(request.url) }
+        // Linux's own protocol would follow another host's redirect to one of `hosts`, and ask no protocol again.
+        let mayBeRedirected = !isAppleFoundation && ["http", "https"].contains(request.url?.scheme?.lowercased())
+        return mayBeRedirected || installation.lists(request.url, schemes: ["https", "wss"])
     }
 
     override public class func canInit(with task: URLSessionTask) -> Bool {
         guard let request = task.currentRequest, canInit(with: request) else { return false }
-        // The system would send a payment as a plain write, indexes headers, and knows no pins. What neither can send is
-        // taken, and refused.
-        if request.declaresHandle || request.isPayment || request.noIndexing || hasPins { return true }
+        // The system would send a payment as a plain write, indexes headers, and knows neither pins nor roots. What
+        // neither can send is taken, and refused.
+        if request.declaresHandle || hasPins || hasRoots && !task.hasTrustDelegate { return true }
+        guard installation?.lists(request.url) == true else { return false }
+        if request.isPayment || request.noIndexing { return true }
         return installation?.client.mode() != .off && (try? session(toCarry: task)) != nil
     }
 
@@ -89,7 +95,10 @@ public class LarkwireProtocol: URLProtocol {
             guard let installation = Self.installation else {
                 throw refusal("add this protocol to a session with LarkwireProtocol.install")
             }
-            exchange = Exchange(installation, try Self.session(toCarry: task).configuration, request: request, delivery: next)
+            let configuration = try Self.session(toCarry: task).configuration
+            let isElsewhere = !request.declaresHandle && !installation.lists(request.url)
+            let system = isElsewhere ? SystemLeg.session(with: Self.laterClasses(in: configuration)) : nil
+            exchange = Exchange(installation, configuration, system: system, request: request, delivery: next)
         } catch {
             next.fail(error)
             return next.resume()
@@ -117,8 +126,10 @@ public class LarkwireProtocol: URLProtocol {
               isAppleFoundation || task.loadingQueue != nil
         else { throw refusal("this Foundation does not show a task's session to a protocol: use Client.start") }
         if task is URLSessionWebSocketTask {
-            throw refusal("Larkwire carries no WebSocket, and the system would not check Config.pins: open it in another session")
+            throw refusal("Larkwire carries no WebSocket, and the system would not check Config.pins or Config.rootPem: open it in another session")
         }
+        // The system sends this one, and Larkwire only watches its redirects. Linux has no setting that either would ignore.
+        if !request.declaresHandle && installation?.lists(request.url) == false { return session }
         if session.configuration.limitsNetworks(request) {
             throw refusal("Larkwire cannot keep a request off cellular, expensive or constrained networks: allow them all")
         }
@@ -129,6 +140,13 @@ public class LarkwireProtocol: URLProtocol {
     }
 
     private static var hasPins: Bool { installation?.client.config().pins.isEmpty == false }
+
+    private static var hasRoots: Bool { installation?.client.config().rootPem != nil }
+
+    private static func laterClasses(in configuration: URLSessionConfiguration) -> [AnyClass] {
+        let classes = configuration.protocolClasses ?? []
+        return Array(classes.dropFirst(classes.firstIndex { $0 == Self.self }.map { $0 + 1 } ?? 0))
+    }
 
     private static var installation: Installation? { registry.with { $0.installations[ObjectIdentifier(self)] } }
 

@@ -5,7 +5,7 @@ import FoundationNetworking
 #endif
 
 /// The same request, to the edge's own address, where the system finds it too.
-private func direct(_ request: URLRequest) -> URLRequest {
+func direct(_ request: URLRequest) -> URLRequest {
     var request = request
     request.url = URL(string: request.url!.absoluteString.replacingOccurrences(of: "api.test", with: environment["EDGE"]!))
     return request
@@ -33,7 +33,7 @@ private func both(_ behaviour: String, give wanted: [String], _ app: (() -> URLS
 }
 
 /// Gathers one task's body, and notes where it is asked.
-private final class Gatherer: NSObject, URLSessionDataDelegate, @unchecked Sendable {
+final class Gatherer: NSObject, URLSessionDataDelegate, @unchecked Sendable {
     let body = Locked("")
     let askers = Locked<[(URLSession, OperationQueue?)]>([])
     private let (ends, end) = AsyncStream<String>.makeStream()
@@ -192,7 +192,8 @@ func testBesideStock() async throws {
         }
         return same(shown, offers)
     }
-    try await test("a WebSocket is left to the system, unless there are pins") { client, name in
+    try await test("a WebSocket is left to the system, unless there are pins") { rooted, name in
+        let client = try rooted.withSystemRoots()
         var config = client.config()
         config.pins = ["sha256/\(String(repeating: "A", count: 43))="]
         var endings: [String] = []

@@ -22,15 +22,21 @@ private class Switched(own: Config = config) {
 
 suspend fun modes() {
     val fare = RequestBody.create(null, "12.50")
-    test("when off, OkHttp sends reads, writes and positions") { name ->
+    test("when off, OkHttp sends reads and writes") { name ->
         val app = Switched()
         app.larkwire.setMode(Mode.OFF)
         assertEquals("0" to null, app.send("/count/$name"))
         assertEquals("paid 12.50" to null, app.send("/open/pay/$name") { post(fare) })
-        assertEquals("paid 12.50" to null, app.send("/open/pay/$name") { put(fare).header("larkwire-latest", "position") })
-        assertEquals("" to null, app.send("/header/larkwire-latest") { header("larkwire-latest", "position") })
         app.larkwire.setMode(Mode.LARKWIRE)
         assertNotNull(app.send("/count/$name").second)
+    }
+    test("latest values keep rising numbers across every switch") {
+        val app = Switched()
+        val numbers = listOf(Mode.OFF, Mode.LARKWIRE, Mode.OFF, Mode.OFF).map { mode ->
+            app.larkwire.setMode(mode)
+            app.send("/open/header/larkwire-order") { put(fare).header("larkwire-latest", "position") }.first.toLong()
+        }
+        assertEquals(numbers.distinct().sorted(), numbers)
     }
     test("a payment runs once across every switch") { name ->
         val app = Switched()

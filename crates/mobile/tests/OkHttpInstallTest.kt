@@ -173,6 +173,13 @@ suspend fun installationInOkHttp() {
             assertEquals("200 paid 12.50" to 1, pinning("127.0.0.1").fetch(api("/open/pay/$name")) to count(name))
         }
     }
+    test("a fallback host that the app's roots refuse is sent nothing, although OkHttp trusts it") { name ->
+        cutOff { trusting, _ ->
+            val http = installed(Client(trusting.config().copy(rootPem = larkwire.platformRoots()))) { readTimeout(3, TimeUnit.SECONDS) }
+            assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(api("/open/pay/$name")) })
+        }
+        assertEquals(0, count(name))
+    }
     test("a write that the fallback host may have run goes to no edge") { name ->
         cutOff { phone, isCut ->
             val reconnecting = again { it.also { isCut.set(false); runBlocking { phone.connect() } } }

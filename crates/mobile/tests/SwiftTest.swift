@@ -28,6 +28,7 @@ struct SwiftTest {
     static func main() async throws {
         try await testUrlSession()
         try await testBesideStock()
+        try await testTrust()
         try await testCookies()
         try await testSources()
         try await testSubscriptions()
@@ -55,7 +56,8 @@ struct SwiftTest {
             return await waiting.value && response.body == Data("20000000".utf8)
                 && record?.ending == .complete && record?.requestBodyBytes == 20_000_000
         }
-        try await test("when off, the system sends all but payments") { client, name in
+        try await test("when off, the system sends all but payments") { rooted, name in
+            let client = try rooted.withSystemRoots()
             let configuration = URLSessionConfiguration.ephemeral
             LarkwireProtocol.install(configuration, client: client, hosts: ["127.0.0.1", "api.test"])
             let own = session(configuration)

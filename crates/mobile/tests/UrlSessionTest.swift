@@ -41,6 +41,15 @@ func keepPassword(_ settings: URLSessionConfiguration) {
     settings.urlCredentialStorage!.setDefaultCredential(URLCredential(user: "rider", password: "secret", persistence: .forSession), for: space)
 }
 
+extension Client {
+    /// A client like this one that trusts what the system does, which in these tests includes the edge.
+    func withSystemRoots() throws -> Client {
+        var settings = config()
+        settings.rootPem = nil
+        return try Client(config: settings)
+    }
+}
+
 extension URLSession {
     /// The status and the body, or the failure's outcome.
     func ending(_ request: URLRequest) async -> String {
@@ -126,14 +135,14 @@ func testUrlSession() async throws {
         return size == 3_000_000 && same(endings, ["200 rides", "200 own", "200 br, gzip", "200 text"])
     }
     try await test("only the listed hosts are taken") { client, _ in
-        let own = session(client).configuration.protocolClasses![0] as! URLProtocol.Type
+        let own = session(try client.withSystemRoots()).configuration.protocolClasses![0] as! URLProtocol.Type
         let urls = ["https://API.test/", "https://backup.test/", "http://api.test/", "https://other.test/"]
         return urls.map { own.canInit(with: URLRequest(url: URL(string: $0)!)) } == [true, true, false, false]
     }
     try await test("a request that must keep off cellular is left to the system, unless it has pins or is a payment") { client, name in
         var config = client.config()
         config.pins = [environment["PIN"]!]
-        let plain = session(client) { $0.allowsCellularAccess = false }
+        let plain = session(try client.withSystemRoots()) { $0.allowsCellularAccess = false }
         let pinned = session(try Client(config: config)) { $0.allowsCellularAccess = false }
         let endings = await [pinned.ending(get("/bytes/1")), plain.ending(post("/pay/\(name)", ["Idempotency-Key": name]))]
         let carriers = await [carrier(of: plain), carrier(of: session(client))]

@@ -408,7 +408,7 @@ class Backend(BaseHTTPRequestHandler):
             for _ in range(3000):
                 self.wfile.write(b"data: tick\n\n")
                 time.sleep(0.02)
-        except ConnectionError:
+        except (ConnectionError, ssl.SSLEOFError):
             self.counts[name] += 1
 
     def answer(self, body: bytes, status: int = 200, **headers: str) -> None:

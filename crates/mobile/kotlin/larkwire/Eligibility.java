@@ -115,11 +115,16 @@ final class Eligibility {
         }
         Set<String> required = pinsFor(chain, client, host);
         boolean isPinned = required != null && !required.isEmpty();
-        if (!isPinned && warned.add("fallback")) {
-            Logger.getLogger("larkwire").warning("The fallback host " + host + " is not used, since Config.pins is set"
-                    + " and the certificatePinner has no pins for that host. Add them");
+        if (!isPinned) {
+            warnOfFallback(host, "Config.pins is set and the certificatePinner has no pins for that host. Add them");
         }
         return isPinned;
+    }
+
+    void warnOfFallback(String host, String reason) {
+        if (warned.add(reason)) {
+            Logger.getLogger("larkwire").warning("The fallback host " + host + " is not used, since " + reason);
+        }
     }
 
     static boolean isDuplex(RequestBody body) {

@@ -16,11 +16,8 @@ final class Fallback {
 
     /** Nothing of the request has left, and it may go to the fallback. */
     static final class Wanted extends IOException {
-        final transient Fallback fallback;
-
-        Wanted(Fallback fallback) {
+        Wanted() {
             super("no edge can be reached");
-            this.fallback = fallback;
         }
     }
 

@@ -37,6 +37,14 @@ final class Marks {
         return handle != null || key != null || kind == Kind.PAYMENT;
     }
 
+    /** The name of a header of its that only Larkwire can honour, or null. */
+    String demand() {
+        if (request.header(Places.HEADER) != null) {
+            return Places.HEADER;
+        }
+        return request.header(Exchange.NO_INDEXING) != null ? Exchange.NO_INDEXING : null;
+    }
+
     /** A key or a handle says that a second run would do harm, whatever the tag says. */
     boolean isRepeatable() {
         return tag(request, Kind.class) == Kind.REPEATABLE && !hasKey && handle == null;

@@ -6,8 +6,6 @@ final class Objection extends Exception {
     final Cause kind;
     /** Its host is none of Larkwire's. */
     final boolean isForeign;
-    /** The app has chosen OkHttp for it, knowing that its latest values then keep no order. */
-    static final Objection MODE_IS_OFF = new Objection(Cause.INVALID_REQUEST, "the client's mode is OFF");
 
     Objection(Cause kind, String reason) {
         this(kind, reason, false);

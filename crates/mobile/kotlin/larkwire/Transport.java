@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import okhttp3.Headers;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
@@ -45,6 +46,8 @@ final class Transport implements Interceptor {
     private Way way;
     /** Where the request goes while its way is {@link Way#FALLBACK}. */
     private Fallback fallback;
+    /** That of the interceptor which has sent it there. */
+    private Eligibility fallbackTrust;
     /** The request in hand goes there. */
     private boolean isAtFallback;
     /** The other hosts whose redirects have been moved there in this pass. */
@@ -285,7 +288,6 @@ final class Transport implements Interceptor {
             if (!(carrier.getCause() instanceof Fallback.Wanted)) {
                 throw carrier;
             }
-            fallback = ((Fallback.Wanted) carrier.getCause()).fallback;
         }
         try {
             // A redirect in the cache may have led here from another host.
@@ -371,7 +373,9 @@ final class Transport implements Interceptor {
     private okhttp3.Response sendByEither(Chain chain) throws IOException {
         trusts.clear();
         try {
-            if (!isAtFallback) {
+            if (isAtFallback) {
+                trusts.add(fallbackTrust);
+            } else {
                 try {
                     return sendByAnyOwner(chain);
                 } catch (Objection objection) {
@@ -419,11 +423,9 @@ final class Transport implements Interceptor {
         if (writes.paymentIn(request) != null) {
             throw neverLeft("a handle, an Idempotency-Key or the tag PAYMENT", objection);
         }
-        if (request.header(Places.HEADER) != null && objection != Objection.MODE_IS_OFF) {
-            throw neverLeft(Places.HEADER, objection);
-        }
-        if (request.header(Exchange.NO_INDEXING) != null) {
-            throw neverLeft(Exchange.NO_INDEXING, objection);
+        String demand = new Marks(request).demand();
+        if (demand != null) {
+            throw neverLeft(demand, objection);
         }
         for (Eligibility trust : trusts) {
             trust.checkPinner(chain, client, objection);
@@ -443,7 +445,12 @@ final class Transport implements Interceptor {
                 trust.roots.check(chain.request().url().host(), chain.connection().handshake());
             }
         } catch (LarkwireException refusal) {
-            throw new Final(refusal);
+            if (!isAtFallback) {
+                throw new Final(refusal);
+            }
+            // As when OkHttp's own trust refuses it, the fallback counts as out of reach.
+            fallbackTrust.warnOfFallback(fallback.host(), "Config.rootPem does not trust its certificate. Add its root");
+            throw (IOException) new SSLPeerUnverifiedException(refusal.getMessage()).initCause(refusal);
         }
         return chain.proceed(withUpload(chain.request()));
     }
@@ -455,9 +462,9 @@ final class Transport implements Interceptor {
         if (isAtFallback && marks.hasKey) {
             throw new ProtocolException("a key holds only at its own host, and not at the fallback host");
         }
-        if (request.header(Exchange.NO_INDEXING) != null) {
-            throw new Final(Writes.refusal(request, "it was given " + Exchange.NO_INDEXING + " once it had been left to OkHttp,"
-                    + " which indexes headers. Set that before newCall"));
+        if (marks.demand() != null) {
+            throw new Final(Writes.refusal(request, "it was given " + marks.demand() + " once it had been left to OkHttp,"
+                    + " which cannot honour that. Set it before newCall"));
         }
         boolean isCompared = writes.isOurs() && !marks.isRepeatable() && request.body() != null && !Eligibility.isDuplex(request.body());
         okhttp3.Request asked = isAtFallback ? fallback.movedBack(request) : request;
@@ -476,9 +483,6 @@ final class Transport implements Interceptor {
             throw new Final(refusal);
         }
         okhttp3.Request leaving = Exchange.withKey(request, attempt.key);
-        if (leaving.header(Places.HEADER) != null) {
-            leaving = leaving.newBuilder().removeHeader(Places.HEADER).build();
-        }
         if (isCompared) {
             leaving = leaving.newBuilder().method(request.method(), new OkHttpBody(request.body(), content, write)).build();
         }
@@ -492,12 +496,12 @@ final class Transport implements Interceptor {
     }
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
-        if (owner.client().mode() == Mode.OFF && owner.eligibility().takes(chain.request()) && canBeLeft(chain, owner)) {
-            throw Objection.MODE_IS_OFF;
+        if (owner.client().mode() == Mode.OFF && owner.eligibility().takes(chain.request()) && canBeLeft(chain.request())
+                && owner.eligibility().pinnerSuffices(chain, client)) {
+            throw new Objection(Cause.INVALID_REQUEST, "the client's mode is OFF");
         }
         owner.eligibility().check(chain, client);
-        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && !writes.isKeyed() && !new Marks(chain.request()).hasKey
-                && chain.request().header(Places.HEADER) == null && chain.request().header(Exchange.NO_INDEXING) == null
+        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && canBeLeft(chain.request())
                 && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
             reachOrFallBack(owner, chain.request().url());
         }
@@ -513,11 +517,10 @@ final class Transport implements Interceptor {
         return response;
     }
 
-    /** Whether OkHttp could send it with no risk of a second run, a leak or a wrong server. */
-    private boolean canBeLeft(Chain chain, LarkwireInterceptor owner) {
-        okhttp3.Request request = chain.request();
-        return !writes.isKeyed() && !new Marks(request).hasKey && request.header(Exchange.NO_INDEXING) == null
-                && owner.eligibility().pinnerSuffices(chain, client);
+    /** Whether OkHttp could send it with no risk of a second run, a leak or a wrong order. */
+    private boolean canBeLeft(okhttp3.Request request) {
+        Marks marks = new Marks(request);
+        return !writes.isKeyed() && !marks.hasKey && marks.demand() == null;
     }
 
     /** An edge that is not trusted is no reason to go elsewhere. */
@@ -530,7 +533,9 @@ final class Transport implements Interceptor {
                 writes.becomeOurs();
                 String reason = "no edge can be reached, so it goes to " + owner.fallback().host();
                 owner.eligibility().logLeft(url, new Objection(Cause.NETWORK, reason));
-                throw new Fallback.Wanted(owner.fallback());
+                fallback = owner.fallback();
+                fallbackTrust = owner.eligibility();
+                throw new Fallback.Wanted();
             }
             throw failure;
         }
