@@ -56,7 +56,10 @@ def pay(rig: Rig) -> Iterator[Any]:
     credentials = grpc.ssl_channel_credentials(rig.cert.read_bytes())
     fields = [("idempotency-key", "5b0e7c1e-52a4-4c57-9d39-6f0a1d8e2b11"), ("authorization", "Bearer ann")]
     with grpc.secure_channel(address, credentials, [("grpc.enable_http_proxy", 0)]) as channel:
-        yield lambda request: channel.unary_unary("/pay.Payments/Pay").future(request, metadata=fields)
+        method = channel.unary_unary("/pay.Payments/Pay")
+        # The edge believes the voids of a handler that has named an attempt.
+        assert method(b"works", metadata=[("idempotency-key", "the-key-of-an-earlier-ride"), fields[1]]) == b"receipt"
+        yield lambda request: method.future(request, metadata=fields)
     server.stop(None)
 
 

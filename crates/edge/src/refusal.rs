@@ -107,6 +107,7 @@ refusals! {
     FORGOTTEN: Unknown, 410, "forgotten", "This key has been used, and its record has expired. If that request was yours, it ran.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
     KEY_IN_USE: Unknown, 409, "key_in_use", "A request with this key has run here, and this route now answers by itself. Ask for the payment's status, and do not send it elsewhere.";
+    NOT_ON_RECORD: Unknown, 409, "not_on_record", "The ledger has no request with this key, but on this route only the backend can tell that none has run. Send the request again, with its key.";
     IN_DOUBT: Unknown, 502, "in_doubt", "This request may have run, and no response is on record. Do not send it with a new key.";
 }
 

@@ -1,41 +1,60 @@
-//! The bar on a route's voids. A handler that keeps no row makes them false, and shows that by a success that names no
-//! attempt.
+//! The bar on a route's voids, and an operator's allowance of them. A handler that keeps no row makes voids false, and
+//! shows that by a success that names no attempt.
 //!
-//! A bar and its lifting are each one address that is kept for good, on every shard that was in reach. These are only
-//! ever added, so shards that have missed some agree once theirs are taken together.
+//! A bar, its lifting and an allowance are each one address that is kept for good. These are only ever added, so whoever
+//! finds that a shard lacks one writes it there.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use parking_lot::Mutex;
-
-use crate::Error;
-use crate::driver::{Driver, IfLate};
+use crate::clock::View;
+use crate::driver::IfLate;
 use crate::hash::hash;
 use crate::key::KeyId;
+use crate::settling::short_hash;
+use crate::shards::Stores;
 use crate::store::{Day, KeyOp, Op, Page, Table};
+use crate::{Error, Ledger};
 
 /// The first half of each address. The second holds a hash of the route, a serial number, and a bit for a lifting.
 const TAG: u128 = 0xffff_fffe << 64;
 const LIFTED: u128 = 1;
-pub(crate) const ADDRESSES: RangeInclusive<KeyId> = address(TAG)..=address(TAG | u64::MAX as u128);
+/// The same for an allowance. The second half hashes the route and the ledger's identity.
+const ALLOWED: u128 = 0xffff_fffd << 64;
+const ADDRESSES: RangeInclusive<KeyId> = address(ALLOWED)..=address(TAG | u64::MAX as u128);
 
-/// The bars and liftings that have been seen.
+/// The bars, liftings and allowances that have been seen.
 #[derive(Default)]
-pub(crate) struct Bars(BTreeSet<u128>);
+pub(crate) struct Bars {
+    known: BTreeSet<u128>,
+    read_shards: BTreeSet<usize>,
+}
 
 impl Bars {
     pub(crate) fn learn(&mut self, addresses: impl IntoIterator<Item = KeyId>) {
-        self.0.extend(addresses.into_iter().map(|id| u128::from_be_bytes(id.0)));
+        self.known.extend(addresses.into_iter().map(|id| u128::from_be_bytes(id.0)));
     }
 
     pub(crate) fn is_barred(&self, route: &str) -> bool {
         self.standing(range_of(route)).next().is_some()
     }
 
+    pub(crate) fn is_allowed(&self, route: &str, era: i64) -> bool {
+        self.known.contains(&u128::from_be_bytes(allowance(route, era).0))
+    }
+
+    pub(crate) fn has_read(&self, shard: usize) -> bool {
+        self.read_shards.contains(&shard)
+    }
+
+    /// The writes that give a shard which has `held` all that is known.
+    fn lacking(&self, held: &BTreeSet<KeyId>) -> Vec<Op> {
+        self.known.iter().copied().map(address).filter(|known| !held.contains(known)).map(write).collect()
+    }
+
     /// How many routes are barred.
     pub(crate) fn count(&self) -> usize {
-        BTreeSet::from_iter(self.standing(0..=u128::MAX).map(|bar| bar >> 32)).len()
+        BTreeSet::from_iter(self.standing(TAG..=u128::MAX).map(|bar| bar >> 32)).len()
     }
 
     /// The addresses that lift the route's bars.
@@ -47,15 +66,16 @@ impl Bars {
     pub(crate) fn raise(&mut self, route: &str, now: i64) -> KeyId {
         let range = range_of(route);
         let of_this_minute = range.start() + 2 * u128::from((now / 60_000).cast_unsigned());
-        let after_the_last = self.0.range(range.clone()).next_back().map_or(0, |last| (last | LIFTED) + 1);
+        let after_the_last =
+            self.known.range(range.clone()).next_back().map_or(0, |last| (last | LIFTED) + 1);
         let bar = of_this_minute.max(after_the_last);
         debug_assert!(range.contains(&bar) && bar & LIFTED == 0);
-        self.0.insert(bar);
+        self.known.insert(bar);
         address(bar)
     }
 
     fn standing(&self, range: RangeInclusive<u128>) -> impl Iterator<Item = u128> {
-        self.0.range(range).copied().filter(|bar| !self.0.contains(&(bar | LIFTED)))
+        self.known.range(range).copied().filter(|bar| !self.known.contains(&(bar | LIFTED)))
     }
 }
 
@@ -73,16 +93,48 @@ pub(crate) fn write(address: KeyId) -> Op {
     Op::Key(address, KeyOp::Keep(Day::FOR_GOOD))
 }
 
-/// Adds what one shard has to `bars`.
-pub(crate) async fn read(driver: &Driver, bars: &Mutex<Bars>) -> Result<(), Error> {
+pub(crate) fn allowance(route: &str, era: i64) -> KeyId {
+    address(ALLOWED | u128::from(short_hash("allowance", [route.as_bytes(), &era.to_be_bytes()])))
+}
+
+/// Has an edge learn what one shard has, and give it what it lacks. Returns the view of the first reading.
+pub(crate) async fn read(ledger: &Ledger, shard: usize) -> Result<View, Error> {
+    let driver = &ledger.shards.drivers[shard];
     driver.check()?;
+    let mut held = BTreeSet::new();
+    let mut first_view = None;
     let mut next = Some(Page::new(Table::Kept, ADDRESSES));
     while let Some(page) = next {
-        let rows = driver.submit(Op::Read(page.clone()), IfLate::Drop).await?.1.into_rows()?;
+        let (view, outcome) = driver.submit(Op::Read(page.clone()), IfLate::Drop).await?;
+        first_view.get_or_insert(view);
+        let rows = outcome.into_rows()?;
         next = page.after(&rows);
-        bars.lock().learn(rows.into_iter().map(|(address, _)| address));
+        held.extend(rows.into_iter().map(|(address, _)| address));
     }
-    Ok(())
+    let mut bars = ledger.bars.lock();
+    bars.learn(held.iter().copied());
+    bars.read_shards.insert(shard);
+    // A store that has yet to join must stay empty.
+    if ledger.shards.layout()?.check_place(shard).is_ok() {
+        bars.lacking(&held).into_iter().for_each(|op| driver.send(op));
+    }
+    Ok(first_view.expect("a page was read"))
+}
+
+/// What all shards have, for an operator.
+pub(crate) async fn gather(stores: &mut Stores) -> Result<Bars, Error> {
+    let mut bars = Bars::default();
+    for shard in stores.shards() {
+        let rows = stores.scan(shard, Table::Kept, ADDRESSES).await?;
+        bars.learn(rows.into_iter().map(|(address, _)| address));
+    }
+    Ok(bars)
+}
+
+/// Gives every shard what any has. A new shard needs that before its first claim.
+pub(crate) async fn share(stores: &mut Stores) -> Result<(), Error> {
+    let writes = gather(stores).await?.lacking(&BTreeSet::new());
+    stores.on_all(&writes).await.map(drop)
 }
 
 #[cfg(test)]

@@ -11,7 +11,7 @@ use crate::clock::Moment;
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
 use crate::letter::Recipient;
-use crate::record::{self, ClaimRecord, SettledRecord, Stored, Terms};
+use crate::record::{self, ClaimRecord, Forward, SettledRecord, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::seal::{Fingerprint, Lock, Owner, RecordKey};
 use crate::store::{KeyOp, Op, Outcome, Row, Settled};
@@ -41,8 +41,8 @@ pub struct Claim {
     taken_over: Option<Bytes>,
     on_drop: Option<KeyOp>,
     drafted: Moment,
-    /// The key and the route, if it is made under a `settle_path`.
-    pub(crate) settling: Option<Box<(Key, Arc<str>)>>,
+    /// With the key and the route, if it is made under a `settle_path`.
+    pub(crate) settling: Option<Box<(Key, Arc<str>, Forward)>>,
 }
 
 /// Tells whether a claim still stands, at the last moment before its request leaves.
@@ -70,6 +70,7 @@ pub enum Kept<'a> {
 pub struct Settlement {
     claim: Claim,
     row: Settled,
+    is_preempted: bool,
 }
 
 /// A claim in doubt, opened by its own caller.
@@ -120,7 +121,7 @@ impl Claim {
             Kept::AtBackend if self.settling.is_some() => Stored::AtBackend { token: self.token },
             Kept::Here(_) | Kept::AtBackend | Kept::Nowhere => Stored::Nothing,
         };
-        Settlement { row: Settled::new(&self.terms, ending, stored), claim: self }
+        Settlement { row: Settled::new(&self.terms, ending, stored), claim: self, is_preempted: false }
     }
 
     /// The backend's name for the payment.
@@ -202,24 +203,31 @@ impl fmt::Debug for Tenure {
 impl Settlement {
     /// Stores the result. After [`Error::Unavailable`] that goes on in the background, and another call tells how it ended.
     pub async fn store(&mut self) -> Result<(), Error> {
-        let Self { claim, row } = self;
+        let Self { claim, row, is_preempted } = self;
         let if_late = if claim.on_drop.take().is_some() { IfLate::Persist } else { IfLate::Drop };
         let op = KeyOp::Settle { token: claim.token, row: row.clone() };
         match claim.driver.submit(Op::Key(claim.id, op), if_late).await?.1 {
             Outcome::Applied => Ok(()),
             // An earlier try committed, and its answer was lost.
             Outcome::Found(Some(Row::Settled(stored))) if stored.record == row.record => Ok(()),
-            // Someone has asked the backend, and stored this attempt's result first.
-            Outcome::Found(Some(Row::Settled(stored)))
-                if matches!(
-                    record::read(&stored.record),
-                    Ok(SettledRecord { response: Stored::AtBackend { token }, .. }) if token == claim.token
-                ) =>
-            {
-                Ok(())
-            }
+            Outcome::Found(Some(Row::Settled(stored))) => match record::read(&stored.record) {
+                // Someone has asked the backend, and stored this attempt's result first.
+                Ok(SettledRecord { response: Stored::AtBackend { token }, .. }) if token == claim.token => {
+                    Ok(())
+                }
+                record => {
+                    *is_preempted = record.is_ok_and(|record| record.lock == claim.terms.lock);
+                    Err(Error::Superseded)
+                }
+            },
             _ => Err(Error::Superseded),
         }
+    }
+
+    /// After [`Error::Superseded`], whether an operator or a takeover has given this very claim its result. The key was
+    /// then never free to run again.
+    pub fn is_preempted(&self) -> bool {
+        self.is_preempted
     }
 }
 
@@ -263,9 +271,20 @@ impl Bid<'_> {
     fn hold(&self, driver: &Driver, terms: Terms, key: RecordKey, taken_over: Option<Key>) -> (Draft, Bytes) {
         let now = clock::unix_time();
         // The attempt that is taken over may have gone to a handler that kept no row.
-        let route = if taken_over.is_some() { None } else { self.payment.settle_route.clone() };
+        let handler = if taken_over.is_some() { None } else { self.payment.settle_route.as_ref() };
+        let settling = handler.map(|handler| {
+            let view = driver.seen().map(|seen| seen.view).unwrap_or_default();
+            let forward = Forward {
+                handler: handler.name,
+                deployment: handler.deployment,
+                retention: clock::millis(driver.options.retention),
+                clock: view.clock.now,
+                wall: view.wall,
+            };
+            Box::new((self.key.clone(), handler.route.clone(), forward))
+        });
         // The backend would turn a takeover away, and the attempt that it could answer for would be forgotten.
-        let may_be_taken_over = route.is_none() || !Safeguard::NoTakeover.holds();
+        let may_be_taken_over = handler.is_none() || !Safeguard::NoTakeover.holds();
         // Anyone can open an anonymous lock, so its record has no payer to write to.
         let recipient = (!terms.lock.is_anonymous()).then(|| Recipient::new(&key));
         let record = record::write(&ClaimRecord {
@@ -279,7 +298,8 @@ impl Bid<'_> {
             is_deduplicated: self.is_deduplicated && may_be_taken_over,
             owner: terms.owner,
             recipient,
-            settle_route: route.as_deref().map(str::to_owned),
+            settle_route: handler.map(|handler| handler.route.to_string()),
+            forward: settling.as_deref().map(|(_, _, forward)| *forward),
             stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },
         });
         let token = Token::random();
@@ -294,7 +314,7 @@ impl Bid<'_> {
             taken_over,
             on_drop: None,
             drafted: Moment::now(),
-            settling: route.map(|route| Box::new((self.key.clone(), route))),
+            settling,
         };
         claim.on_drop = Some(claim.undo());
         (Draft(claim), record)

@@ -108,6 +108,11 @@ impl Driver {
         }
     }
 
+    /// Whether both are handles on one shard's thread.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        self.jobs.same_channel(&other.jobs)
+    }
+
     pub(crate) fn seen(&self) -> Option<Seen> {
         self.health.lock().seen.clone()
     }

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::bars::Bars;
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
+use crate::settling::Proofs;
 use crate::shards::{Past, Shards, readings};
 use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};
@@ -25,6 +26,7 @@ const PROBE_AFTER: Duration = Duration::from_millis(90);
 pub struct Ledger {
     pub(crate) shards: Arc<Shards>,
     pub(crate) bars: Arc<Mutex<Bars>>,
+    pub(crate) proofs: Arc<Mutex<Proofs>>,
     here: Site,
     /// The last count of doubts, unless it failed.
     doubts: Arc<Mutex<Option<u64>>>,
@@ -46,6 +48,7 @@ impl Ledger {
         Ok(Self {
             shards: Arc::new(Shards::open(location, options, start).await?),
             bars: Arc::default(),
+            proofs: Arc::default(),
             here: Site::default(),
             doubts: Arc::default(),
         })

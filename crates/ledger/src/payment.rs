@@ -1,8 +1,8 @@
 //! The digest that tells a retry from another request under the same key.
 
 use std::fmt;
-use std::sync::Arc;
 
+use crate::Handler;
 use crate::hash::hash;
 
 /// What a key is used for. Most headers are no part of it, since tokens and trace IDs change between tries.
@@ -15,7 +15,7 @@ pub struct Payment {
     pub(crate) operation: Option<[u8; 32]>,
     /// The method and path, for operators. The query is left out, as it may hold credentials.
     pub(crate) summary: String,
-    pub(crate) settle_route: Option<Arc<str>>,
+    pub(crate) settle_route: Option<Handler>,
 }
 
 impl Payment {
@@ -40,11 +40,11 @@ impl Payment {
         Self { meaning: hash("meaning", canonical), ..self }
     }
 
-    /// States that the backends of the route with this name keep a row for each attempt, and can be asked about it. Such
+    /// States that the backends of this `handler` are to keep a row for each attempt, and can be asked about it. Such
     /// a claim is never taken over. The ledger must be one that [can settle](crate::Ledger::can_settle).
     #[must_use]
-    pub fn settled_through(self, route: impl Into<Arc<str>>) -> Self {
-        Self { settle_route: Some(route.into()), ..self }
+    pub fn settled_through(self, handler: impl Into<Handler>) -> Self {
+        Self { settle_route: Some(handler.into()), ..self }
     }
 
     /// Adds the names and values of the headers that say what the request does, such as a method override.

@@ -3,6 +3,8 @@
 use std::fmt;
 use std::str::FromStr;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Key;
 use crate::hash::hash;
 use crate::key::KeyId;
@@ -10,12 +12,12 @@ use crate::safeguard::Safeguard;
 use crate::token::Token;
 
 /// A key's address, which is the same for every attempt at it. It is shown as 32 hexadecimal digits.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PaymentId(u128);
 
 /// Names one claim. It comes from the claim's random token, so no restore of a ledger repeats it. It is shown as 32
 /// hexadecimal digits.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId(u128);
 
 /// Which attempt a backend is asked about.
@@ -25,13 +27,25 @@ pub struct Question {
     token: Token,
 }
 
-/// The values of the two fields by which a backend speaks of an attempt, if it sent them.
+/// A field by which a backend speaks of an attempt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Mark {
+    /// It was not sent, or is empty.
+    #[default]
+    Absent,
+    /// It names this attempt.
+    Of(AttemptId),
+    /// It names none, or several.
+    Garbled,
+}
+
+/// The two fields of one answer.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Marks<'a> {
+pub struct Marks {
     /// The attempt that made this response.
-    pub result: Option<&'a [u8]>,
+    pub result: Mark,
     /// The attempt that will never run.
-    pub void: Option<&'a [u8]>,
+    pub void: Mark,
 }
 
 /// What an answer to a [`Question`] comes to.
@@ -77,22 +91,44 @@ impl AttemptId {
         Self(u128::from_be_bytes(*digest.first_chunk().expect("32 bytes")))
     }
 
-    /// Which attempt a field that names one speaks of. An empty one says nothing.
-    pub fn author(self, name: Option<&[u8]>) -> Option<Author> {
-        match name {
-            None | Some([]) => None,
-            Some(name) if name.eq_ignore_ascii_case(self.to_string().as_bytes()) => Some(Author::This),
-            Some(_) => Some(Author::Another),
+    /// Which attempt `mark` speaks of, if any.
+    pub fn author(self, mark: Mark) -> Option<Author> {
+        match mark {
+            Mark::Of(attempt) if attempt == self => Some(Author::This),
+            Mark::Of(_) => Some(Author::Another),
+            Mark::Garbled if !Safeguard::NamedResult.holds() => Some(Author::Another),
+            Mark::Absent | Mark::Garbled => None,
         }
     }
 
-    /// A result is evidence, so it outranks a void in the same answer.
-    pub fn judge(self, marks: Marks<'_>) -> Word {
-        match (self.author(marks.result), self.author(marks.void)) {
-            (Some(author), _) => Word::Ran(author),
-            (None, Some(Author::This)) => Word::Void,
-            (None, Some(Author::Another) | None) if Safeguard::NamedVoid.holds() => Word::Nothing,
-            (None, _) => Word::Void,
+    /// A result is evidence, so it outranks a void in the same answer. One that is garbled may be a result too.
+    pub fn judge(self, marks: Marks) -> Word {
+        if let Some(author) = self.author(marks.result) {
+            return Word::Ran(author);
+        }
+        let is_void = marks.void == Mark::Of(self) || !Safeguard::NamedVoid.holds();
+        if is_void && marks.result == Mark::Absent { Word::Void } else { Word::Nothing }
+    }
+}
+
+impl Mark {
+    /// Reads a field from all of its lines.
+    pub fn parse<'a>(lines: impl IntoIterator<Item = &'a [u8]>) -> Self {
+        let parse = |line: &[u8]| match uuid::Uuid::try_parse_ascii(line) {
+            Ok(name) if !name.is_nil() => Self::Of(AttemptId(name.as_u128())),
+            _ if line.is_empty() => Self::Absent,
+            _ => Self::Garbled,
+        };
+        lines.into_iter().map(parse).fold(Self::Absent, Self::and)
+    }
+
+    /// What two lines of one field say together.
+    #[must_use]
+    pub fn and(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Absent, mark) | (mark, Self::Absent) => mark,
+            _ if self == other => self,
+            _ => Self::Garbled,
         }
     }
 }
@@ -162,7 +198,10 @@ mod tests {
         let own = attempt.to_string();
         let other = AttemptId::new(KeyId([1; 16]), Token(8)).to_string();
         let judge = |result: Option<&str>, void: Option<&str>| {
-            attempt.judge(Marks { result: result.map(str::as_bytes), void: void.map(str::as_bytes) })
+            attempt.judge(Marks {
+                result: Mark::parse(result.map(str::as_bytes)),
+                void: Mark::parse(void.map(str::as_bytes)),
+            })
         };
         assert_eq!(judge(None, Some(&own)), Word::Void);
         assert_eq!(judge(None, Some(&other)), Word::Nothing);
@@ -170,5 +209,12 @@ mod tests {
         assert_eq!(judge(Some(""), Some("")), Word::Nothing);
         assert_eq!(judge(Some(&own), Some(&own)), Word::Ran(Author::This));
         assert_eq!(judge(Some(&other), Some(&own)), Word::Ran(Author::Another));
+        for stray in ["undefined", "None", "true", &own[1..], &"0".repeat(32), &format!("{own}, {other}")] {
+            assert_eq!(judge(Some(stray), Some(&own)), Word::Nothing, "{stray}");
+            assert_eq!(judge(Some(stray), None), Word::Nothing, "{stray}");
+        }
+        let from_a_column = uuid::Uuid::try_parse(&own).unwrap().to_string().to_uppercase();
+        assert_eq!(judge(Some(&from_a_column), None), Word::Ran(Author::This));
+        assert_eq!(Mark::parse([own.as_bytes(), other.as_bytes()]), Mark::Garbled);
     }
 }

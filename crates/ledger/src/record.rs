@@ -12,7 +12,7 @@ use crate::claimant::Claimant;
 use crate::letter::{Letter, Recipient};
 use crate::seal::{Fingerprint, Lock, Owner};
 use crate::token::Token;
-use crate::{Error, Key, Response};
+use crate::{Deployment, Error, Key, Response};
 
 /// A record's first byte. One of format 1 starts with the number of its lock's masks, which is far less.
 const TAG: u8 = 0xf2;
@@ -48,6 +48,21 @@ pub(crate) struct ClaimRecord {
     /// For an operator's response.
     #[serde(skip_deserializing)]
     pub(crate) recipient: Option<Recipient>,
+    /// It comes with `settle_route`, except from 0.6.0.
+    #[serde(skip_deserializing)]
+    pub(crate) forward: Option<Forward>,
+}
+
+/// Where and when a claim's request was sent, which decides whose void is believed and for how long.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Forward {
+    pub(crate) handler: u64,
+    pub(crate) deployment: Deployment,
+    /// In milliseconds, as its edge had it. The backend keeps the attempt's row for at least this long.
+    pub(crate) retention: i64,
+    /// Its shard's clock, and the time on that shard's machine, shortly before the claim.
+    pub(crate) clock: i64,
+    pub(crate) wall: i64,
 }
 
 impl ClaimRecord {
@@ -61,6 +76,7 @@ impl Record for ClaimRecord {
         (self.is_deduplicated, self.owner, self.nanos, self.stamp) = tail.next()?;
         self.settle_route = tail.next()?;
         self.recipient = tail.next()?;
+        self.forward = tail.next()?;
         self.terms.owner = self.owner;
         Ok(())
     }

@@ -81,6 +81,16 @@ pub(crate) enum Safeguard {
     NamedVoid,
     /// No void is believed on a route where a success has named no attempt.
     VoidBar,
+    /// Nor for a handler that has yet to name an attempt in a result.
+    VoidProof,
+    /// A loss of commits cancels those proofs.
+    LostProof,
+    /// Nor from backends that do not have the handler's table.
+    SameService,
+    /// Nor after the claim's retention.
+    TimelyVoid,
+    /// A value that names no attempt is no result.
+    NamedResult,
     /// Another attempt's response is not given out.
     OwnReceipt,
     /// Claims are asked about with no retry.

@@ -101,7 +101,7 @@ impl fmt::Debug for Caller {
 }
 
 /// The part of a record that says whose it is.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lock {
     pub(crate) masked_keys: Vec<[u8; 16]>,
     /// Recognises the right key. It also salts the masks, so none repeats when a key is claimed anew.

@@ -1,4 +1,4 @@
-"""A gRPC backend on PostgreSQL, with TLS: grpc_backend.py PORT URL [merged]"""
+"""A gRPC backend on PostgreSQL, with TLS: grpc_backend.py PORT URL [merged | crashes]"""
 
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -18,7 +18,7 @@ def pay(message, context):
     attempt = names["larkwire-attempt"]
     with POOL.connection() as database:
         if not database.execute(INSERT, [attempt, names["larkwire-payment"], message]).rowcount:
-            context.abort(grpc.StatusCode.ABORTED, "")
+            context.abort(grpc.StatusCode.UNKNOWN if "crashes" in FLAWS else grpc.StatusCode.ABORTED, "")
     context.set_trailing_metadata([("larkwire-result", attempt)])
     return message
 

@@ -16,6 +16,7 @@ FRAMES = "content-length or chunks"
 KEEPS_ROW = "has run is never voided"
 REPLAYS = "gives its response"
 UNKNOWN = "has not run gives 204"
+BY_PAYMENT = "whatever the idempotency-key"
 BARS = "arrives after its void"
 SPARES = "a new attempt of that payment runs"
 ONE_ROW = "each further attempt gets 409"
@@ -41,12 +42,12 @@ def assert_breaks(done, *rules, perhaps=()):
     assert len(details) == len(broken) and all("> larkwire-payment: " in detail for detail in details), text
 
 
-@pytest.mark.parametrize("flaws", [[], ["inserts late"]])
+@pytest.mark.parametrize("flaws", [[], ["inserts late"], ["has a uuid column"]])
 def test_correct_backends_pass_and_make_no_more_payments_than_it_says(rig, database, flaws):
     url = database(SCHEMA)
     done = check_backend([start(rig, url, *flaws) for _ in range(2)])
     assert_breaks(done)
-    assert len(re.findall(r"(?m)^kept ", done.stdout)) == 11
+    assert len(re.findall(r"(?m)^kept ", done.stdout)) == 12
     [(charges, payments)] = query(url, "SELECT count(*), count(DISTINCT payment) FROM charges")
     assert 100 < charges == payments <= int(re.search(r"up to (\d+) real payments", done.stderr)[1])
 
@@ -71,6 +72,17 @@ def test_correct_backends_pass_and_make_no_more_payments_than_it_says(rig, datab
         (["forgets the status"], [REPLAYS], []),
         (["needs a login"], [REPLAYS, UNKNOWN], []),
         (["only looks up", "names no result"], [NAMES_RESULT], []),
+        (["charges before it inserts"], [RACE], [TWINS]),
+        (["goes by the key"], [BY_PAYMENT], []),
+        (["goes by the key", "only looks up"], [BY_PAYMENT], []),
+        (["marks a conflict"], [BARS, ONE_ROW], []),
+        (["crashes on a conflict"], [BARS, ONE_ROW], []),
+        (["cuts the saved response"], [REPLAYS], []),
+        (["looks up the attempt"], [REPLAYS], []),
+        (["deletes what it has given"], [REPLAYS], [ONE_ROW]),
+        (["voids by the payment's name"], [UNKNOWN], []),
+        (["adds a stray result"], [UNKNOWN], []),
+        (["names the payment"], [REPLAYS], []),
     ],
     ids=lambda words: ", ".join(words),
 )
@@ -126,7 +138,7 @@ def test_the_demo_backend_passes(rig, scheme):
     assert_breaks(larkwire("check-backend", *urls, "--settle-path=/settle", "--make-real-payments"))
 
 
-@pytest.mark.parametrize(("flaws", "rules"), [([], []), (["merged"], [RACE])])
+@pytest.mark.parametrize(("flaws", "rules"), [([], []), (["merged"], [RACE]), (["crashes"], [BARS, ONE_ROW])])
 def test_a_grpc_backend_is_checked_over_tls(rig, database, flaws, rules):
     port = free_port()
     rig.write_certificate()

@@ -117,6 +117,7 @@ def test_a_rider_whose_backend_is_killed_in_mid_payment_gets_one_charge_and_its_
     port, other = free_port(), free_port()
     backend = example.start(port)
     edge = Edge(rig, [port, other])
+    assert edge.pay("ride-6", example.fare)[0] == 201
     with ThreadPoolExecutor() as background:
         with example.holding() as is_held:
             paying = background.submit(edge.pay, "ride-7", example.fare)
@@ -131,7 +132,7 @@ def test_a_rider_whose_backend_is_killed_in_mid_payment_gets_one_charge_and_its_
         status, receipt = paying.result()
     assert (status, json.loads(receipt)["ride"]) == (201, "ride-7")
     assert edge.pay("ride-7", example.fare) == (status, receipt)
-    assert example.charges() == ["ride-7"]
+    assert example.charges() == ["ride-6", "ride-7"]
     assert not edge.doubts()
 
 

@@ -5,8 +5,9 @@ use std::time::Instant;
 
 use bstr::ByteSlice;
 use bytes::Bytes;
-use http::header::CONTENT_TYPE;
+use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
+use larkwire_ledger::Mark;
 
 const RESULT: &str = "larkwire-result";
 const VOID: &str = "larkwire-void";
@@ -59,7 +60,7 @@ pub(super) enum Finding {
     OtherResult,
     /// A success that names no attempt.
     BareSuccess,
-    /// 409, or another error of gRPC, with no result.
+    /// 409, or a status of gRPC that stands for it, with no result.
     Conflict,
     Void,
     NotFound,
@@ -103,7 +104,7 @@ impl Exchange {
         let name = &self.attempt.name;
         let grpc_status = reply.fields.get(GRPC_STATUS).map(HeaderValue::as_bytes);
         let may_void = reply.status == StatusCode::NO_CONTENT || grpc_status == Some(b"0");
-        match (reply.fields.contains_key(RESULT), reply.fields.contains_key(VOID)) {
+        match (reply.mark(RESULT) != Mark::Absent, reply.mark(VOID) != Mark::Absent) {
             (true, false) if reply.names(RESULT, name) => Finding::Result,
             (true, false) => Finding::OtherResult,
             (false, true) if may_void && reply.names(VOID, name) => Finding::Void,
@@ -114,7 +115,8 @@ impl Exchange {
                 (status, None | Some(b"0")) if larkwire::semantics::is_success(status) => {
                     Finding::BareSuccess
                 }
-                (StatusCode::CONFLICT, _) | (_, Some(_)) => Finding::Conflict,
+                // ALREADY_EXISTS, FAILED_PRECONDITION and ABORTED. A library gives none of these for a crash.
+                (StatusCode::CONFLICT, _) | (_, Some(b"6" | b"9" | b"10")) => Finding::Conflict,
                 _ => Finding::Nothing,
             },
         }
@@ -138,17 +140,22 @@ impl Exchange {
         let (Ok(own), Ok(first)) = (&self.reply, &paid.reply) else { return false };
         let is_same = |name| own.fields.get(name) == first.fields.get(name);
         own.names(RESULT, &paid.attempt.name)
-            && !own.fields.contains_key(VOID)
+            && own.mark(VOID) == Mark::Absent
             && own.status == first.status
             && is_same(GRPC_STATUS)
             && is_same(CONTENT_TYPE.as_str())
+            && is_same(CONTENT_ENCODING.as_str())
             && own.has_content_of(first)
     }
 }
 
 impl Reply {
     fn names(&self, field: &str, attempt: &str) -> bool {
-        self.fields.get_all(field).iter().map(HeaderValue::as_bytes).eq([attempt.as_bytes()])
+        self.mark(field) == Mark::parse([attempt.as_bytes()])
+    }
+
+    fn mark(&self, field: &str) -> Mark {
+        Mark::parse(self.fields.get_all(field).iter().map(HeaderValue::as_bytes))
     }
 
     /// JSON that has been through a database may be spelled in another way.
@@ -216,6 +223,8 @@ mod tests {
             ("5", None, Finding::NotFound),
             ("14", None, Finding::Pending),
             ("10", None, Finding::Conflict),
+            ("2", None, Finding::Nothing),
+            ("13", None, Finding::Nothing),
         ] {
             let mut fields = HeaderMap::new();
             fields.insert(GRPC_STATUS, HeaderValue::from_static(status));

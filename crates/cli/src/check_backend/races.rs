@@ -100,7 +100,9 @@ impl Track<'_> {
         let has_run =
             paid.has_run() || [&raced, &last].iter().any(|settled| settled.finding() == Finding::Result);
         let mut report = self.report.borrow_mut();
-        report.judge(Rule::VoidOrRun, !(is_void && has_run), &shown);
+        // A handler that fails on its insert may have acted before it.
+        let is_turned_away = paid.finding() == Finding::Conflict;
+        report.judge(Rule::VoidOrRun, !is_void || !has_run && is_turned_away, &shown);
         if paid.has_run() {
             report.judge(Rule::NamesResult, paid.finding() == Finding::Result, &shown);
         }
@@ -125,11 +127,8 @@ impl Track<'_> {
         let first = one.backend.prepare(Role::Pay, &attempt).await?;
         let second = other.backend.prepare(Role::Pay, &attempt.next()).await?;
         let (first, second) = tokio::join!(first.send(), second.send());
-        self.report.borrow_mut().judge(
-            Rule::OneOfTwins,
-            !(first.has_run() && second.has_run()),
-            &[&first, &second],
-        );
+        let is_one_turned_away = [&first, &second].iter().any(|twin| twin.finding() == Finding::Conflict);
+        self.report.borrow_mut().judge(Rule::OneOfTwins, is_one_turned_away, &[&first, &second]);
         Ok(())
     }
 }

@@ -12,6 +12,7 @@ pub(super) enum Rule {
     KeepsRow,
     ReplaysResponse,
     AnswersForUnknown,
+    GoesByPayment,
     VoidBarsAttempt,
     VoidSparesPayment,
     OneRow,
@@ -62,6 +63,11 @@ impl Rule {
                 "An edge takes any other answer to settle nothing. Copy the request's larkwire-settle to larkwire-void, \
                  and give the same answer if you are asked again.",
             ),
+            Self::GoesByPayment => (
+                "Settling goes by larkwire-payment, whatever the idempotency-key.",
+                "Two hosts or users may have one key, and one would be told that the other's payment is theirs. Keep \
+                 larkwire-payment in the row, and look the row up by that alone.",
+            ),
             Self::VoidBarsAttempt => (
                 "An attempt that arrives after its void gets 409, and does not run.",
                 "A request can be held up for long, and would be charged beside its retry. Settling must commit a row \
@@ -82,13 +88,13 @@ impl Rule {
                  route the same table, in all regions, pools and canaries.",
             ),
             Self::VoidOrRun => (
-                "When settling races a handler, the attempt runs or is voided, never both.",
+                "When settling races a handler, the attempt either runs, or is voided and gets 409.",
                 "The rider would be charged twice. Settling must insert, commit, and only then select. In one statement, \
                  or one snapshot, the select misses the row that the insert has waited for. A handler must go by its \
-                 insert, and not by a select before it.",
+                 insert, and not by a select before it. One that fails on its insert may have charged already.",
             ),
             Self::OneOfTwins => (
-                "Of two attempts that arrive together, only one runs.",
+                "Of two attempts that arrive together, one runs and the other gets 409.",
                 "It is charged twice. A handler must go by its insert, with `payment` unique, and not by a select before it.",
             ),
         }

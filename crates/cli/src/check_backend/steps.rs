@@ -80,6 +80,9 @@ async fn check_alone<'a>(backend: &'a Backend<'a>, report: &mut Report) -> Resul
     let voids = unknown.finding() == Finding::Void;
     let only_looks_up = unknown.finding() == Finding::NotFound;
     report.judge(Rule::AnswersForUnknown, voids || only_looks_up, &[&unknown]);
+    if report.allows_races() {
+        check_lookup(backend, &paid, &unknown, report).await?;
+    }
     if voids {
         check_void(backend, &unknown, report).await?;
         for again in [paid.attempt.clone(), paid.attempt.next()] {
@@ -106,6 +109,22 @@ async fn pay_sample(backend: &Backend<'_>) -> Result<Exchange> {
         );
     }
     Ok(paid)
+}
+
+/// Two hosts or users may have one key, and an edge may ask about a finished payment without its key.
+async fn check_lookup(
+    backend: &Backend<'_>,
+    paid: &Exchange,
+    unknown: &Exchange,
+    report: &mut Report,
+) -> Result<()> {
+    let namesake = Attempt { key: paid.attempt.key.clone(), ..Attempt::first() };
+    let settled = settle_patiently(backend, &namesake).await?;
+    report.judge(Rule::GoesByPayment, settled.finding() == unknown.finding(), &[paid, &settled]);
+    let keyless = Attempt { key: paid.attempt.payment.clone(), ..paid.attempt.clone() };
+    let settled = settle_patiently(backend, &keyless).await?;
+    report.judge(Rule::GoesByPayment, settled.replays(paid), &[paid, &settled]);
+    Ok(())
 }
 
 async fn check_void(backend: &Backend<'_>, void: &Exchange, report: &mut Report) -> Result<()> {

@@ -1,6 +1,6 @@
-//! `larkwire ledger voids`: shows and lifts the bar that a success with no `larkwire-result` puts on a route's voids.
+//! `larkwire ledger voids`: counts the routes whose voids are barred, and allows a route's voids.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use larkwire_ledger::operator::Operator;
 use serde_json::json;
 
@@ -11,7 +11,7 @@ const WHERE_NAMED: &str =
 
 #[derive(clap::Args)]
 pub(super) struct Args {
-    /// Let edges believe this route's voids again. It states that every handler there keeps its rows now, and that
+    /// Lift this route's bar, and let edges believe its voids with no proof. It states that every handler there keeps its rows now, and that
     /// each open claim that may have gone to one which did not has been resolved
     #[arg(long, value_name = "ROUTE")]
     allow: Option<String>,
@@ -23,16 +23,11 @@ pub(super) async fn run(args: Args, location: &str) -> Result<Vec<Line>> {
     let mut allowed = None;
     if let Some(route) = args.allow {
         let route = if route.ends_with('/') { route } else { route + "/" };
-        if operator.allow_voids(&route).await? {
-            text = format!("Edges believe the voids of {route} again. ");
-            allowed = Some(route);
-        } else {
-            let others = operator.barred_routes().await?;
-            ensure!(
-                others == 0,
-                "the voids of {route} are not barred. Barred routes: {others}. {WHERE_NAMED}"
-            );
-        }
+        text = match operator.allow_voids(&route).await? {
+            true => format!("Edges believe the voids of {route} again. "),
+            false => format!("The voids of {route} were not barred, and now need no proof. "),
+        };
+        allowed = Some(route);
     }
     let barred = operator.barred_routes().await?;
     text += &match barred {

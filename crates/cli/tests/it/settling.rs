@@ -16,6 +16,7 @@ use tokio::time::{Instant, sleep};
 use crate::{ANY_PORT, stage, text};
 
 const KEY: &str = "5b0e7c1e-52a4-4c57-9d39-6f0a1d8e2b11";
+const EARLIER_KEY: &str = "the-key-of-an-earlier-ride";
 
 struct Site {
     stage: Stage,
@@ -48,10 +49,14 @@ impl Site {
     }
 
     fn payment(&self, edge: &Process) -> Command {
+        self.payment_with(edge, KEY)
+    }
+
+    fn payment_with(&self, edge: &Process, key: &str) -> Command {
         let url = format!("https://{}/pay", edge.address());
         let mut command =
             self.stage.command(["request", &url, "-d", "10 EUR", "-H", "authorization: Bearer ann"]);
-        command.arg("-H").arg(format!("idempotency-key: {KEY}")).arg("--ca").arg(self.stage.certificate());
+        command.arg("-H").arg(format!("idempotency-key: {key}")).arg("--ca").arg(self.stage.certificate());
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         command
     }
@@ -60,6 +65,13 @@ impl Site {
         let output = self.pay(edge).wait_with_output().await.unwrap();
         assert_eq!(text(&output.stdout), "/pay", "{output:?}");
         assert_eq!(executions(backend).await, json!({ KEY: 1 }));
+    }
+
+    /// Has the handler name an attempt in a result, at other backends than any that a test slows down.
+    async fn prove_handler(&self) {
+        let backend = self.backend("first-backend", 0).await;
+        let edge = self.edge("first-edge", &backend).await;
+        assert!(self.payment_with(&edge, EARLIER_KEY).output().await.unwrap().status.success());
     }
 
     async fn ledger(&self, words: &str) -> Output {
@@ -73,6 +85,7 @@ impl Site {
 
     /// Kills an edge and its client in mid-payment, just after the backend has acted or long before it would.
     async fn lose_edge(&self, has_run: bool) {
+        self.prove_handler().await;
         let slow = self.backend("slow", if has_run { 4000 } else { 600_000 }).await;
         let mut edge = self.edge("doomed", &slow).await;
         let _phone = self.pay(&edge);
@@ -92,7 +105,10 @@ async fn get(address: std::net::SocketAddr, path: &str) -> String {
 }
 
 async fn executions(backend: &Process) -> Value {
-    serde_json::from_str(&get(backend.address(), "/_backend/executions").await).unwrap()
+    let mut counts: Value =
+        serde_json::from_str(&get(backend.address(), "/_backend/executions").await).unwrap();
+    counts.as_object_mut().unwrap().remove(EARLIER_KEY);
+    counts
 }
 
 pub(crate) async fn until_metric(edge: &Process, line: &str) {
@@ -144,7 +160,9 @@ async fn an_operator_lifts_the_bar_that_a_careless_handler_has_raised() {
     assert!(text(&site.ledger("voids").await.stdout).contains("barred: 1"));
 
     let misspelt = site.ledger("voids --allow /pay").await;
-    assert!(!misspelt.status.success() && text(&misspelt.stderr).contains("larkwire_voids_barred"));
+    for words in ["were not barred", "barred: 1", "larkwire_voids_barred"] {
+        assert!(text(&misspelt.stdout).contains(words), "{misspelt:?}");
+    }
     assert!(text(&site.ledger("voids --allow /").await.stdout).contains("No route's voids are barred"));
     until_metric(&bystander, "larkwire_voids_barred{route=\"/\"} 0").await;
 }
@@ -177,6 +195,7 @@ async fn on_format_2_the_setting_is_ignored_visibly_until_the_migration() {
 async fn a_payment_at_an_edge_that_has_lost_all_its_backends_is_settled_by_another() {
     let settle = async |has_run: bool| {
         let site = Site::new();
+        site.prove_handler().await;
         let lost = site.backend("lost", if has_run { 4000 } else { 600_000 }).await;
         let backend = site.backend("backend", 0).await;
         let cut_off = site.edge("cut-off", &lost).await;

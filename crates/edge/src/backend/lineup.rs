@@ -18,6 +18,8 @@ pub(super) struct Lineup {
     /// The sums of the weights so far, among the first priority. It is empty if all seats are equal.
     tickets: Vec<u64>,
     heaviest: u64,
+    /// See [`Pool::source`](super::Pool::source).
+    pub(super) source: Arc<str>,
     pub(super) limits: Limits,
     pub(super) is_sticky: bool,
     sticky_by: Option<Header>,
@@ -65,6 +67,7 @@ impl Lineup {
         Self {
             tickets,
             heaviest,
+            source: settings.source().into(),
             limits: Limits::of(settings),
             is_sticky: settings.sticky,
             sticky_by: settings.sticky_by.clone(),

@@ -76,6 +76,11 @@ impl Pool {
         usage
     }
 
+    /// Its backends as its settings name them. That stays the same as they come and go.
+    pub(crate) fn source(&self) -> Arc<str> {
+        self.lineup.load().source.clone()
+    }
+
     /// Whether every one of its backends can be sent these after a body with a length, as HTTP/1.1 has no way to.
     pub(crate) fn can_deliver(&self, trailers: &HeaderMap) -> bool {
         !self.lineup.load().has_http1 && !super::http2::are_large(trailers)

@@ -88,6 +88,16 @@ impl PoolSettings {
         self.health_path.is_some() || self.grpc_health.is_some()
     }
 
+    /// All that decides which servers, and which of their sites, a request reaches.
+    pub(crate) fn source(&self) -> String {
+        let mut parts = Vec::from_iter(self.backends.iter().flatten().map(BackendUrl::to_string));
+        parts.sort();
+        parts.extend(self.backends_file.iter().map(|file| file.get_ref().display().to_string()));
+        parts.extend(self.resolvers.iter().map(|resolver| resolver.0.to_string()));
+        parts.extend(self.host.iter().map(|host| host.to_string()));
+        parts.join(" ")
+    }
+
     pub(crate) fn has_same_health_check(&self, other: &Self) -> bool {
         self.health_path == other.health_path
             && self.grpc_health == other.grpc_health

@@ -49,6 +49,8 @@ pub(crate) enum Settling {
     Result,
     Void,
     BarredVoid,
+    UnprovenVoid,
+    LateVoid,
     Nothing,
 }
 
@@ -127,7 +129,14 @@ impl Metrics {
         for refusal in Refusal::ALL {
             metrics.refusal_counter(*refusal);
         }
-        for answer in [Settling::Result, Settling::Void, Settling::BarredVoid, Settling::Nothing] {
+        for answer in [
+            Settling::Result,
+            Settling::Void,
+            Settling::BarredVoid,
+            Settling::UnprovenVoid,
+            Settling::LateVoid,
+            Settling::Nothing,
+        ] {
             metrics.question_counter(answer);
         }
         for step in Step::ALL {
@@ -178,6 +187,8 @@ impl Metrics {
             Settling::Result => "result",
             Settling::Void => "void",
             Settling::BarredVoid => "barred_void",
+            Settling::UnprovenVoid => "unproven_void",
+            Settling::LateVoid => "late_void",
             Settling::Nothing => "nothing",
         }])
     }

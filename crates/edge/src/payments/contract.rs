@@ -1,22 +1,25 @@
 //! The edge's side of what it and a backend say about attempts: the fields of a forward, and one question at the
 //! route's `settle_path`. `docs/reference/settling.md` has the backend's side.
 
+use std::future::pending;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use http::{HeaderValue, Method, Response, Uri};
-use larkwire_ledger::{AttemptId, Author, Ending, PaymentId, Question, Word};
+use larkwire_ledger::{AttemptId, Author, Ending, Key, PaymentId, Question, Word};
 use larkwire_runtime::Body;
 use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout_at};
 
 use super::grpc;
 use super::keyed::Keyed;
 use super::marks::Marks;
-use super::streaming::Reply;
+use super::streaming::{Ended, Reply};
 use super::turns::Turns;
-use crate::backend::{Delivery, Relayed, Upload};
+use crate::backend::{self, Delivery, Relayed, Upload};
 use crate::head::Head;
+use crate::refusal::Refusal;
 use crate::routes::{NO_PEER, Route};
 use crate::users::spell_claim;
 use crate::whole::Whole;
@@ -34,13 +37,24 @@ pub(super) enum Heard {
 pub(super) struct Ran {
     pub(super) author: Author,
     pub(super) ending: Ending,
-    /// Present only if a client waits for it, it is the attempt's own, and all of it has come.
-    pub(super) response: Option<Response<Body>>,
+    pub(super) response: Fetched,
+}
+
+/// The response in an answer.
+pub(super) enum Fetched {
+    /// A client waits for it, and it is the attempt's own.
+    Given(Response<Body>),
+    /// Another question may bring it.
+    NotNow,
+    /// Nothing can show that it is whole.
+    Never,
 }
 
 /// One question.
 pub(super) struct Asking<'a> {
-    pub(super) question: &'a Question,
+    pub(super) key: &'a Key,
+    pub(super) payment: PaymentId,
+    pub(super) attempt: AttemptId,
     pub(super) route: &'a Route,
     /// How long the answer's head is waited for.
     pub(super) until: Instant,
@@ -55,7 +69,28 @@ pub(super) fn name_forward(head: &mut Head, payment: PaymentId, attempt: Attempt
     head.set("larkwire-attempt", attempt.to_string());
 }
 
-impl Asking<'_> {
+impl Heard {
+    pub(super) fn word(&self) -> Word {
+        match self {
+            Self::Ran(ran) => Word::Ran(ran.author),
+            Self::Void => Word::Void,
+            Self::Nothing => Word::Nothing,
+        }
+    }
+}
+
+impl<'a> Asking<'a> {
+    pub(super) fn new(
+        question: &'a Question,
+        route: &'a Route,
+        until: Instant,
+        client: Option<&'a Keyed>,
+        turns: &'a Turns,
+    ) -> Self {
+        let (key, payment, attempt) = (question.key(), question.payment(), question.attempt());
+        Self { key, payment, attempt, route, until, client, turns }
+    }
+
     pub(super) async fn ask(self) -> Heard {
         let Some((head, body)) = self.request() else { return Heard::Nothing };
         let stall = Arc::new(Notify::new());
@@ -73,12 +108,12 @@ impl Asking<'_> {
     }
 
     fn request(&self) -> Option<(Head, Whole)> {
-        let key = self.question.key();
+        let key = self.key;
         let path = self.route.rules.payments.settle_path.as_ref()?;
         let uri = Uri::builder().scheme("https").authority(key.host()).path_and_query(path.0.clone());
         let mut head = Head::bare(Method::POST, uri.build().ok()?);
-        head.set("larkwire-settle", self.question.attempt().to_string());
-        head.set("larkwire-payment", self.question.payment().to_string());
+        head.set("larkwire-settle", self.attempt.to_string());
+        head.set("larkwire-payment", self.payment.to_string());
         head.set(
             "idempotency-key",
             Bytes::copy_from_slice(HeaderValue::from_bytes(key.text()).ok()?.as_bytes()),
@@ -107,39 +142,73 @@ impl Asking<'_> {
         Some((head, Bytes::from_static(EMPTY_MESSAGE).into()))
     }
 
-    /// The whole answer is read before any of it is given out, since in gRPC only its end says whose it is.
     async fn read(&self, Relayed { mut response, ending: end, .. }: Relayed) -> Heard {
-        let attempt = self.question.attempt();
         let mut marks = Marks::take(response.headers_mut());
         let mut ending = Ending { status: response.status().as_u16(), grpc_status: None };
-        let is_grpc = grpc::has_status(&response);
-        let is_wanted = self.client.is_some() && marks.author(attempt) == Some(Author::This);
-        let mut whole = None;
-        if is_grpc || is_wanted {
-            let peer = self.client.map_or(NO_PEER, |keyed| keyed.peer);
-            let allowance = self.client.and_then(|keyed| keyed.allowance.clone());
-            let (sender, held) = oneshot::channel();
-            let held = self.client.and(Some(held));
-            let mut reply = Reply::new(sender, self.route.share_of(peer, allowance));
-            let lane = self.turns.lane(peer);
-            match reply.collect(response, end, &self.route.rules, lane).await {
-                Ok(mut ended) => {
-                    ending = ended.ending();
-                    marks = marks.or(std::mem::take(&mut ended.marks));
-                    reply.finish(Ok(ended.response));
-                    if let Some(held) = held {
-                        whole = held.await.ok().and_then(Result::ok);
-                    }
-                }
-                Err(_) if is_grpc => return Heard::Nothing,
-                Err(_) => {}
+        let client = self.client.filter(|_| marks.author(self.attempt) == Some(Author::This));
+        let mut fetched = Fetched::NotNow;
+        if grpc::has_status(&response) {
+            // Only its end says whose it is, and how it ended.
+            let is_native = grpc::Framing::of(response.headers()) == Some(grpc::Framing::Native);
+            let is_trusted =
+                |status: grpc::Status| status.is_a_handlers() || status == grpc::Status::Unread && !is_native;
+            let note = |ended: &Ended| (ending, marks) = (ended.ending(), ended.marks(marks, is_trusted));
+            match self.read_whole(response, end, note).await {
+                Ok(whole) => fetched = whole,
+                Err(_) => return Heard::Nothing,
             }
+        } else if let Some(keyed) = client {
+            fetched = match end {
+                backend::Ending::ByClose => match self.read_whole(response, end, |_| {}).await {
+                    Ok(whole) => whole,
+                    Err(Refusal::UNFRAMED) => Fetched::Never,
+                    Err(_) => Fetched::NotNow,
+                },
+                _ => pass_on(response, end, keyed).await,
+            };
         }
-        match marks.judge(attempt, ending) {
-            Word::Ran(Author::This) => Heard::Ran(Ran { author: Author::This, ending, response: whole }),
-            Word::Ran(Author::Another) => Heard::Ran(Ran { author: Author::Another, ending, response: None }),
+        match marks.judge(self.attempt, ending) {
+            Word::Ran(Author::This) => Heard::Ran(Ran { author: Author::This, ending, response: fetched }),
+            Word::Ran(Author::Another) => {
+                Heard::Ran(Ran { author: Author::Another, ending, response: Fetched::Never })
+            }
             Word::Void => Heard::Void,
             Word::Nothing => Heard::Nothing,
         }
     }
+
+    /// Holds the response for the client, if there is one and the spool has room.
+    async fn read_whole(
+        &self,
+        response: Response<Body>,
+        end: backend::Ending,
+        note: impl FnOnce(&Ended),
+    ) -> Result<Fetched, Refusal> {
+        let peer = self.client.map_or(NO_PEER, |keyed| keyed.peer);
+        let allowance = self.client.and_then(|keyed| keyed.allowance.clone());
+        let (sender, held) = oneshot::channel();
+        let held = self.client.and(Some(held));
+        let mut reply = Reply::withheld(sender, self.route.share_of(peer, allowance));
+        let ended = reply.collect(response, end, &self.route.rules, self.turns.lane(peer)).await?;
+        note(&ended);
+        let Some(held) = held else { return Ok(Fetched::NotNow) };
+        if reply.is_lost() {
+            return Ok(Fetched::NotNow);
+        }
+        reply.finish(Ok(ended.response));
+        Ok(held.await.ok().and_then(Result::ok).map_or(Fetched::NotNow, Fetched::Given))
+    }
+}
+
+/// Gives out a framed response that is not of gRPC as a forward's is: whole if it is short, and else as it comes.
+async fn pass_on(response: Response<Body>, end: backend::Ending, keyed: &Keyed) -> Fetched {
+    let route = keyed.route.clone();
+    let (sender, answer) = oneshot::channel();
+    let mut reply = Reply::new(sender, route.share_of(keyed.peer, keyed.allowance.clone()));
+    spawn_local(async move {
+        // Only the other kinds need a lane.
+        let ended = reply.collect(response, end, &route.rules, pending()).await;
+        reply.finish(ended.map(|ended| ended.response));
+    });
+    answer.await.ok().and_then(Result::ok).map_or(Fetched::NotNow, Fetched::Given)
 }

@@ -3,8 +3,11 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use http::header::{CONTENT_ENCODING, CONTENT_TYPE};
+use futures_util::TryStreamExt;
+use http::header::{CONTENT_ENCODING, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response};
+use http_body::Frame;
+use http_body_util::{BodyStream, StreamBody};
 use larkwire_runtime::Body;
 
 use super::coding;
@@ -50,6 +53,11 @@ impl Status {
     /// Whether it is one of the codes that gRPC's own table maps to an HTTP status of 4xx other than 409 and 499.
     pub(super) fn finds_fault_with_request(self) -> bool {
         matches!(self, Self::Code(3 | 5 | 7..=9 | 11 | 16))
+    }
+
+    /// Whether no library or proxy gives it in a handler's place once a head has been sent (gRPC's `doc/statuscodes.md`).
+    pub(super) fn is_a_handlers(self) -> bool {
+        matches!(self, Self::Code(OK | 3 | 5..=7 | 9..=11 | 15))
     }
 
     fn parse(code: &[u8]) -> Self {
@@ -183,6 +191,31 @@ pub(super) fn trailers_only(request: &HeaderMap, code: u32) -> Response<Body> {
     response.headers_mut().insert(CONTENT_TYPE, kind.unwrap_or(HeaderValue::from_static("application/grpc")));
     response.headers_mut().insert(STATUS, code.into());
     response
+}
+
+/// A native response in the form of a `request` with these headers, which may be gRPC-Web's. Any other stays as it is.
+pub(super) fn in_form_of(request: &HeaderMap, response: Response<Body>) -> Response<Body> {
+    let is_text = match (Framing::of(request), Framing::of(response.headers())) {
+        (Some(Framing::Web), Some(Framing::Native)) => false,
+        (Some(Framing::WebText), Some(Framing::Native)) => true,
+        _ => return response,
+    };
+    let (mut head, body) = response.into_parts();
+    head.headers.insert(CONTENT_TYPE, request[CONTENT_TYPE].clone());
+    head.headers.remove(CONTENT_LENGTH);
+    let frames = BodyStream::new(body).map_ok(move |frame| {
+        let data = frame.into_data().unwrap_or_else(|frame| last_frame(frame.trailers_ref()));
+        Frame::data(if is_text { STANDARD.encode(data).into() } else { data })
+    });
+    Response::from_parts(head, Body::new(StreamBody::new(frames)))
+}
+
+fn last_frame(trailers: Option<&HeaderMap>) -> Bytes {
+    let mut lines = Vec::new();
+    for (name, value) in trailers.into_iter().flatten() {
+        lines.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
+    }
+    [&[TRAILERS][..], &(lines.len() as u32).to_be_bytes(), &lines].concat().into()
 }
 
 /// Whether its body or frames may be compressed.

@@ -85,6 +85,9 @@ impl Proof {
         }
         let text = headers::only(&headers, payment::KEY).ok_or(Refusal::BAD_KEY)?;
         let host = host_name(head.uri.authority().ok_or(Refusal::BAD_HOST)?);
+        if host.is_empty() {
+            return Err(Refusal::BAD_HOST);
+        }
         let key = match &route.users {
             None => Key::new(host, None, text.as_bytes()),
             Some(users) => {

@@ -1,42 +1,42 @@
 //! The fields `larkwire-result` and `larkwire-void` of a backend's response.
 
 use http::{HeaderMap, HeaderValue};
-use larkwire_ledger::{AttemptId, Author, Ending, Word};
+use larkwire_ledger::{AttemptId, Author, Ending, Mark, Word};
 use larkwire_runtime::semantics;
 
 use crate::headers::{RESULT, VOID};
 
 /// What a backend has said of an attempt in a head or in trailers.
-#[derive(Default)]
-pub(super) struct Marks {
-    result: Option<HeaderValue>,
-    void: Option<HeaderValue>,
-}
+#[derive(Clone, Copy, Default)]
+pub(super) struct Marks(larkwire_ledger::Marks);
 
 impl Marks {
     /// Takes them out, since they are not for clients.
     pub(super) fn take(fields: &mut HeaderMap) -> Self {
-        let marks = Self { result: fields.get(RESULT).cloned(), void: fields.get(VOID).cloned() };
-        if marks.result.is_some() || marks.void.is_some() {
+        let [result, void] =
+            [RESULT, VOID].map(|name| Mark::parse(fields.get_all(name).iter().map(HeaderValue::as_bytes)));
+        if fields.contains_key(RESULT) || fields.contains_key(VOID) {
             semantics::remove_in_order(fields, |name| name == RESULT || name == VOID);
         }
-        marks
+        Self(larkwire_ledger::Marks { result, void })
     }
 
-    pub(super) fn or(self, other: Self) -> Self {
-        Self { result: self.result.or(other.result), void: self.void.or(other.void) }
+    pub(super) fn and(self, Self(other): Self) -> Self {
+        Self(larkwire_ledger::Marks {
+            result: self.0.result.and(other.result),
+            void: self.0.void.and(other.void),
+        })
     }
 
-    pub(super) fn author(&self, attempt: AttemptId) -> Option<Author> {
-        attempt.author(self.result.as_ref().map(HeaderValue::as_bytes))
+    pub(super) fn author(self, attempt: AttemptId) -> Option<Author> {
+        attempt.author(self.0.result)
     }
 
     /// A proxy or a failed handler could add a void to an error, so only a success has one.
-    pub(super) fn judge(&self, attempt: AttemptId, ending: Ending) -> Word {
-        let void = if ending.is_error() { None } else { self.void.as_ref() };
-        attempt.judge(larkwire_ledger::Marks {
-            result: self.result.as_ref().map(HeaderValue::as_bytes),
-            void: void.map(HeaderValue::as_bytes),
-        })
+    pub(super) fn judge(mut self, attempt: AttemptId, ending: Ending) -> Word {
+        if ending.is_error() {
+            self.0.void = Mark::Absent;
+        }
+        attempt.judge(self.0)
     }
 }

@@ -6,6 +6,7 @@ mod contract;
 mod credentials;
 mod document;
 mod grpc;
+mod handler;
 mod incidental;
 mod keyed;
 mod marks;
@@ -67,7 +68,7 @@ pub(crate) struct Payments {
     pub(crate) terms: Terms,
     /// A payment runs as a task of its own, so that it finishes even if the client has gone.
     tasks: TaskTracker,
-    /// Results that the ledger has yet to take, though their clients have been answered.
+    /// Results that the ledger has yet to take, and that no client waits for.
     filings: TaskTracker,
     advised_routes: Mutex<BTreeSet<String>>,
     turns: Turns,
@@ -147,6 +148,15 @@ impl Payments {
 
     /// Says what became of a payment, without running it.
     pub(crate) async fn status(&self, keyed: &Keyed) -> Answer {
+        // Such a route's payments pass a loss of commits, so one may have run at a store that has replaced this edge's.
+        let backend_decides = self.settles(&keyed.route) && keyed.route.rules.payments.backend_deduplicates;
+        match self.look_up(keyed).await {
+            Err(Refusal::ABSENT) if backend_decides => Err(Refusal::NOT_ON_RECORD),
+            answer => answer,
+        }
+    }
+
+    async fn look_up(&self, keyed: &Keyed) -> Answer {
         self.terms.admit(keyed.attempt.key.host(), &keyed.route.rules)?;
         let place = self.turns.place(keyed.peer)?;
         let mut status =
@@ -161,7 +171,7 @@ impl Payments {
 
     /// Fails unless nothing has run under a payment's key.
     pub(crate) async fn check_unused(&self, keyed: &Keyed) -> Result<(), Refusal> {
-        match self.status(keyed).await {
+        match self.look_up(keyed).await {
             Err(Refusal::ABSENT) => Ok(()),
             Err(refusal) => Err(refusal),
             Ok(_) => Err(Refusal::KEY_IN_USE),
@@ -177,7 +187,7 @@ impl Payments {
     ) -> Answer {
         let mut payment = canonical::payment(&head, &keyed, &body, &self.turns).await?;
         if self.settles(&route) {
-            payment = payment.settled_through(route.rules.name());
+            payment = payment.settled_through(handler::of(&head, &keyed, &route));
         }
         let reclaim =
             if route.rules.payments.backend_deduplicates { Reclaim::InDoubt } else { Reclaim::Never };

@@ -12,7 +12,7 @@ use super::stored;
 use super::streaming::Ended;
 use super::unfinished::Unfinished;
 
-/// How long a client waits for the ledger once its backend has spoken. The claim alone bars a second run.
+/// How long a client waits for the ledger, if its backend keeps the result too.
 pub(super) const STORE_WAIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -30,11 +30,8 @@ pub(super) struct Receipt {
     settlement: Settlement,
 }
 
-#[derive(PartialEq, Eq)]
 pub(super) enum Filing {
     Done,
-    /// The ledger is out of reach, or another attempt has yet to end.
-    Pending,
     /// The key has another record.
     Displaced,
 }
@@ -53,12 +50,14 @@ impl Receipt {
         Self { settlement: claim.settlement(ending, kept), ending, response }
     }
 
-    pub(super) async fn file(&mut self, ledger: &Ledger, attempt: &Attempt, bid: &Bid) -> Filing {
+    /// Gives nothing if the ledger is out of reach, or another attempt has yet to end.
+    async fn try_to_file(&mut self, ledger: &Ledger, attempt: &Attempt, bid: &Bid) -> Option<Filing> {
         loop {
             match self.settlement.store().await {
-                Ok(()) => return Filing::Done,
+                Ok(()) => return Some(Filing::Done),
+                Err(Error::Superseded) if self.settlement.is_preempted() => return Some(Filing::Displaced),
                 Err(Error::Superseded | Error::Damaged) => {}
-                Err(_) => return Filing::Pending,
+                Err(_) => return None,
             }
             match Box::pin(ledger.claim(attempt, &bid.payment, bid.reclaim)).await {
                 Ok(Decision::Claimed(claim)) => {
@@ -66,7 +65,7 @@ impl Receipt {
                     self.settlement = claim.settlement(self.ending, kept);
                 }
                 Ok(Decision::Refused(Status::Running)) | Err(Error::Unavailable(_)) => {
-                    return Filing::Pending;
+                    return None;
                 }
                 _ => break,
             }
@@ -79,15 +78,23 @@ impl Receipt {
                 "a payment may have run twice: its backend answered after its claim had been settled, freed or lost"
             );
         }
-        Filing::Displaced
+        Some(Filing::Displaced)
     }
 
     /// Goes on for as long as the filing is pending.
+    pub(super) async fn file(&mut self, ledger: &Ledger, attempt: &Attempt, bid: &Bid) -> Filing {
+        loop {
+            match self.try_to_file(ledger, attempt, bid).await {
+                Some(filing) => return filing,
+                None => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// The same, with no client.
     pub(super) async fn file_later(mut self, ledger: Ledger, attempt: Attempt, bid: Bid) {
         let unfinished = Unfinished::new(&attempt.key);
-        while self.file(&ledger, &attempt, &bid).await == Filing::Pending {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
+        self.file(&ledger, &attempt, &bid).await;
         unfinished.finish();
     }
 }

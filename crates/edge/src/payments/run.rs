@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use http::{Response, StatusCode};
-use larkwire_ledger::{Claim, Decision, Inquiry, Status};
+use larkwire_ledger::{Claim, Decision, Inquiry, Origin, Status};
 use larkwire_runtime::payment::{KEY, Verdict};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -15,11 +15,11 @@ use super::settling::{End, Finding};
 use super::streaming::{Ended, Reply};
 use super::trip::{self, Arrival, Trip};
 use super::unfinished::{Unfinished, log_doubt};
-use super::{Buffered, Payments, contract};
+use super::{Payments, contract};
 use crate::cache::Write;
 use crate::config::STATE_REFUSALS;
 use crate::head::Head;
-use crate::refusal::Refusal;
+use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 use crate::trail::{Step, Trail};
 use crate::whole::Whole;
@@ -37,7 +37,9 @@ impl Run<'_> {
         let mut pursuit = Pursuit::new(Instant::now(), *rules.payments.running_wait);
         let mut is_first = true;
         let answer = loop {
-            let claim = match self.claim(pursuit, &reply, head.trail.as_ref()).await {
+            // Once the key has been used, no other will do.
+            let origin = if is_first { self.keyed.origin } else { Origin::Caller };
+            let claim = match self.claim(origin, pursuit, &reply, head.trail.as_ref()).await {
                 Ok(Decision::Claimed(claim)) => claim,
                 Ok(Decision::Refused(status)) => break self.payments.answer(status, self.keyed).await,
                 Err(refusal) => break Err(refusal),
@@ -59,14 +61,39 @@ impl Run<'_> {
                     pursuit = Pursuit::voided(Instant::now(), rules.head_timeout());
                 }
                 End::Again => break Err(Refusal::VOIDED),
+                End::Lost => break Box::pin(self.answer_as_a_retry(&reply, head.trail.as_ref())).await,
             }
         };
         reply.replace(write.end(answer));
     }
 
+    /// What the ledger has for this caller. The request is not forwarded again, and is never said not to have run.
+    async fn answer_as_a_retry(&self, reply: &Reply, trail: Option<&Trail>) -> Answer {
+        if !reply.is_awaited() {
+            return Err(Refusal::RUNNING);
+        }
+        let pursuit = Pursuit::voided(Instant::now(), self.route.rules.head_timeout());
+        let answer = match self.claim(Origin::Caller, pursuit, reply, trail).await {
+            Ok(Decision::Refused(status)) => self.payments.answer(status, self.keyed).await,
+            Ok(Decision::Claimed(claim)) => {
+                // If this fails the ledger keeps trying.
+                _ = claim.release().await;
+                Err(Refusal::RUNNING)
+            }
+            Err(refusal) => Err(refusal),
+        };
+        answer.map_err(|refusal| match refusal.verdict {
+            // To a client that has just begun, this would mean that nothing has run.
+            Verdict::Stale => Refusal::IN_DOUBT,
+            _ if refusal.says_unprocessed() => Refusal::RUNNING,
+            _ => refusal,
+        })
+    }
+
     /// Claims the key. While another attempt's claim is in the way and the client stays, it waits for that to end.
     async fn claim(
         &self,
+        origin: Origin,
         mut pursuit: Pursuit,
         reply: &Reply,
         trail: Option<&Trail>,
@@ -75,7 +102,7 @@ impl Run<'_> {
         payments.terms.admit(keyed.attempt.key.host(), &route.rules)?;
         let place = payments.turns.place(keyed.peer)?;
         let _step = payments.metrics.at_step(Step::Claim, trail);
-        let look = || payments.ledger.claim_from(keyed.origin, &keyed.attempt, &bid.payment, bid.reclaim);
+        let look = || payments.ledger.claim_from(origin, &keyed.attempt, &bid.payment, bid.reclaim);
         let timer = payments.metrics.time_ledger(Step::Claim);
         let mut decision = look().await;
         drop(timer);
@@ -99,7 +126,9 @@ impl Run<'_> {
         match pursuit.on_claim(Instant::now(), claim) {
             Next::Ask { until } => {
                 let inquiry = inquiry.expect("only a claim that can be asked about has an age");
-                self.payments.settle(&inquiry, self.route, until).await;
+                if !claim.is_running || self.payments.would_believe_void(&inquiry, self.route).await {
+                    self.payments.settle(&inquiry, self.route, until).await;
+                }
             }
             Next::Wait(time) => sleep_until(time).await,
             Next::Tell(status) => return Some(status),
@@ -138,7 +167,7 @@ impl Run<'_> {
                 };
             }
         };
-        let arrival = Arrival { claim: &claim, route, reply, lane: payments.turns.lane(keyed.peer) };
+        let arrival = Arrival { claim: &claim, head, route, reply, lane: payments.turns.lane(keyed.peer) };
         let trip = match (sent, &inquiry) {
             (Err(refusal), _) => Trip::failed(refusal),
             (Ok(relayed), Some(_)) => arrival.judge_by_contract(relayed, || payments.bar_voids(route)).await,
@@ -149,10 +178,16 @@ impl Run<'_> {
         let _step = payments.metrics.at_step(Step::Store, head.trail.as_ref());
         let cause = match (trip, &inquiry) {
             (Trip::NotRun(answer), _) => return End::Collected(trip::release(claim, answer).await),
-            (Trip::Answered { ended, is_named }, _) => match self.store(claim, ended, is_named).await {
-                Ok(response) => return End::Collected(Ok(response)),
-                Err(refusal) => return self.leave_in_doubt(refusal, refusal),
-            },
+            (Trip::Answered { ended, is_named }, _) => {
+                // Many backends mark their errors, and keep no rows.
+                if let Some(inquiry) = &inquiry
+                    && is_named
+                    && !ended.ending().is_error()
+                {
+                    inquiry.prove();
+                }
+                return self.store(claim, ended, is_named).await;
+            }
             (Trip::Unknown { cause, .. }, None) => return self.leave_in_doubt(cause, cause),
             (Trip::Unknown { cause, objection }, Some(inquiry)) => {
                 let pursuit = Pursuit::new(Instant::now(), *route.rules.payments.running_wait);
@@ -194,22 +229,25 @@ impl Run<'_> {
         End::Collected(Err(answer))
     }
 
-    /// A client gets a response only after the ledger has it, so that every later answer agrees, unless the ledger stalls.
-    async fn store(&self, claim: Claim, ended: Ended, is_named: bool) -> Buffered {
-        let Self { payments, keyed, bid, .. } = *self;
+    /// A client gets a response's end only once that would outlast this edge: the ledger has it, or it `is_named`, and so
+    /// in the backend's row.
+    async fn store(&self, claim: Claim, ended: Ended, is_named: bool) -> End {
+        let Self { payments, keyed, bid, route } = *self;
         self.advise(ended.response.status());
         let mut receipt = Receipt::new(claim, &ended, is_named, keyed);
         let _timer = payments.metrics.time_ledger(Step::Store);
-        match timeout(STORE_WAIT, receipt.file(&payments.ledger, &keyed.attempt, bid)).await {
-            Ok(Filing::Done) => {}
-            Ok(Filing::Displaced) => return Err(Refusal::IN_DOUBT),
-            Ok(Filing::Pending) | Err(_) => {
+        let patience = if is_named { STORE_WAIT } else { STORE_WAIT.max(*route.rules.payments.running_wait) };
+        let is_durable = match timeout(patience, receipt.file(&payments.ledger, &keyed.attempt, bid)).await {
+            Ok(Filing::Done) => true,
+            Ok(Filing::Displaced) => return End::Lost,
+            Err(_) => {
                 let filing = receipt.file_later(payments.ledger.clone(), keyed.attempt.clone(), bid.clone());
                 payments.filings.spawn_local(filing);
+                is_named
             }
-        }
+        };
         payments.metrics.payments_executed.inc();
-        Ok(ended.response)
+        End::Collected(if is_durable { Ok(ended.response) } else { Err(Refusal::RUNNING) })
     }
 
     /// A stored 401 keeps its key from ever paying, which an operator who has stated nothing may not expect.

@@ -1,25 +1,27 @@
 //! Ends claims by their backends' word: a request's own, one that is in a retry's way, and those that a sweep finds.
 
-use http::Response;
-use larkwire_ledger::{Author, Ending, Freed, Inquiry, Question, Standing, Status, Void};
+use http::{Response, StatusCode};
+use larkwire_ledger::{Author, Belief, Ending, Freed, Inquiry, Question, Standing, Status, Void};
 use larkwire_runtime::Body;
 use larkwire_runtime::payment::{VERDICT, Verdict};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::contract::{Asking, Heard, Ran};
+use super::contract::{Asking, Fetched, Heard, Ran};
 use super::keyed::Keyed;
 use super::pursuit::{Next, OpenClaim, Pursuit};
 use super::receipt::STORE_WAIT;
-use super::{Buffered, Payments, stored};
+use super::{Buffered, Payments, grpc, handler, stored};
 use crate::buffer::Buffer;
 use crate::metrics::Settling;
 use crate::refusal::{Answer, Refusal};
 use crate::routes::Route;
 
-/// A backend's word that can end a claim.
+/// What ends a claim.
 pub(super) enum Finding<'a> {
     Ran(Ran),
     Void(Void<'a>),
+    /// Someone else has ended the request's own claim.
+    Gone,
 }
 
 /// How a request's own attempt has ended.
@@ -31,6 +33,8 @@ pub(super) enum End {
     /// It is void, and the request is to meet the ledger again: another has claimed the key since, or its backend had
     /// stopped answering.
     Again,
+    /// The key's fate is in the ledger, and is not this attempt's to tell. Nothing shows that the attempt did not run.
+    Lost,
 }
 
 impl Payments {
@@ -58,14 +62,21 @@ impl Payments {
         }
     }
 
-    /// Asks once about a claim that is not this request's own, and ends it if the answer allows.
-    pub(super) async fn settle(&self, inquiry: &Inquiry, route: &Route, until: Instant) {
+    /// Whether a void would free the key. If not, a question could only keep a sound attempt from running.
+    pub(super) async fn would_believe_void(&self, inquiry: &Inquiry, route: &Route) -> bool {
+        let belief = timeout(STORE_WAIT, inquiry.weigh_void(handler::deployment(route))).await;
+        matches!(belief, Ok(Ok(Belief::Void(_) | Belief::IfShared(_))))
+    }
+
+    /// Asks once about a claim that is not this request's own, ends it if the answer allows, and says whether it did.
+    pub(super) async fn settle(&self, inquiry: &Inquiry, route: &Route, until: Instant) -> bool {
         // After an error the ledger keeps trying.
         match self.hear(inquiry, route, until, None).await {
             Some(Finding::Ran(ran)) => _ = inquiry.store(ran.author, ran.ending).await,
             Some(Finding::Void(void)) => _ = void.free().await,
-            None => {}
+            Some(Finding::Gone) | None => return false,
         }
+        true
     }
 
     /// Asks about the request's own attempt until something is found, or for as long as `pursuit` allows.
@@ -81,6 +92,9 @@ impl Payments {
                 Next::Ask { until } => {
                     if let Some(finding) = self.hear(inquiry, route, until, client).await {
                         return Some(finding);
+                    }
+                    if timeout(STORE_WAIT, inquiry.stands()).await == Ok(Ok(false)) {
+                        return Some(Finding::Gone);
                     }
                 }
                 Next::Wait(time) => sleep_until(time).await,
@@ -100,22 +114,29 @@ impl Payments {
         match finding {
             Finding::Ran(Ran { author, ending, response }) => {
                 // The ledger keeps trying, and the backend keeps the result.
-                _ = timeout(STORE_WAIT, inquiry.store(author, ending)).await;
-                self.metrics.payments_executed.inc();
-                End::Replaced(match (author, response) {
-                    (Author::This, Some(response)) => Ok(response),
-                    (Author::This, None) => Err(Refusal::RUNNING),
-                    (Author::Another, _) => stored::unstored(ending, keyed),
-                })
+                if timeout(STORE_WAIT, inquiry.store(author, ending)).await != Ok(Ok(false)) {
+                    self.metrics.payments_executed.inc();
+                }
+                match (author, response) {
+                    (Author::This, Fetched::Given(response)) => {
+                        End::Replaced(Ok(grpc::in_form_of(&keyed.formats, response)))
+                    }
+                    (Author::This, Fetched::NotNow | Fetched::Never) => End::Replaced(Err(Refusal::RUNNING)),
+                    (Author::Another, _) => End::Lost,
+                }
             }
             Finding::Void(void) => match (timeout(STORE_WAIT, void.free()).await, objection) {
                 (Ok(Ok(Freed::Succeeded)), _) => End::Again,
                 (_, Some(mut refusal)) => {
-                    refusal.headers_mut().insert(VERDICT, Verdict::Invalid.into());
+                    // A backend that is starting, or a proxy that lacks it, gives 404 to a sound request.
+                    let may_pass = refusal.status() == StatusCode::NOT_FOUND;
+                    let verdict = if may_pass { Verdict::Unavailable } else { Verdict::Invalid };
+                    refusal.headers_mut().insert(VERDICT, verdict.into());
                     End::Replaced(Ok(refusal.map(Body::from)))
                 }
                 (_, None) => End::Replaced(Err(Refusal::VOIDED)),
             },
+            Finding::Gone => End::Lost,
         }
     }
 
@@ -126,19 +147,17 @@ impl Payments {
         while route.rules.payments.settle_path.is_some() {
             match pursuit.on_no_result(Instant::now()) {
                 Next::Ask { until } => {
-                    let asking = Asking { question, route, until, client: Some(keyed), turns: &self.turns };
-                    match asking.ask().await {
-                        Heard::Ran(Ran { response: Some(mut response), .. }) => {
-                            response.headers_mut().insert(VERDICT, Verdict::Replayed.into());
-                            return Ok(response);
+                    match Asking::new(question, route, until, Some(keyed), &self.turns).ask().await {
+                        Heard::Ran(Ran { response: Fetched::Given(response), .. }) => {
+                            return stored::replay_fetched(response, keyed, &self.turns).await;
                         }
-                        Heard::Ran(Ran { author: Author::This, .. }) | Heard::Nothing => {}
-                        // The backend no longer has the row.
-                        Heard::Ran(_) | Heard::Void => break,
+                        Heard::Ran(Ran { response: Fetched::NotNow, .. }) | Heard::Nothing => {}
+                        // The backend no longer has the row, or cannot frame its response.
+                        Heard::Ran(Ran { response: Fetched::Never, .. }) | Heard::Void => break,
                     }
                 }
                 Next::Wait(time) => sleep_until(time).await,
-                Next::Tell(_) => break,
+                Next::Tell(_) => return Err(Refusal::RUNNING),
             }
         }
         stored::unstored(ending, keyed)
@@ -165,17 +184,42 @@ impl Payments {
         client: Option<&Keyed>,
     ) -> Option<Finding<'a>> {
         debug_assert_eq!(inquiry.route(), route.rules.name());
-        let asking = Asking { question: inquiry.question(), route, until, client, turns: &self.turns };
-        let (answer, finding) = match asking.ask().await {
-            Heard::Ran(ran) => (Settling::Result, Some(Finding::Ran(ran))),
-            Heard::Void => match timeout(STORE_WAIT, inquiry.believe_void()).await {
-                Ok(Ok(Some(void))) => (Settling::Void, Some(Finding::Void(void))),
-                Ok(Ok(None)) => (Settling::BarredVoid, None),
-                Ok(Err(_)) | Err(_) => (Settling::Nothing, None),
-            },
-            Heard::Nothing => (Settling::Nothing, None),
-        };
+        let (answer, finding) =
+            match Asking::new(inquiry.question(), route, until, client, &self.turns).ask().await {
+                Heard::Ran(ran) => (Settling::Result, Some(Finding::Ran(ran))),
+                Heard::Void => match self.believe_void(inquiry, route).await {
+                    Ok(void) => (Settling::Void, Some(Finding::Void(void))),
+                    Err(answer) => (answer, None),
+                },
+                Heard::Nothing => (Settling::Nothing, None),
+            };
         self.metrics.asked(answer);
         finding
+    }
+
+    /// For a void that the backends of `route` have given.
+    async fn believe_void<'a>(&self, inquiry: &'a Inquiry, route: &Route) -> Result<Void<'a>, Settling> {
+        let Ok(Ok(belief)) = timeout(STORE_WAIT, inquiry.weigh_void(handler::deployment(route))).await else {
+            return Err(Settling::Nothing);
+        };
+        match belief {
+            Belief::Void(void) => Ok(void),
+            Belief::IfShared(sample) => {
+                let asking = Asking {
+                    key: &sample.key(),
+                    payment: sample.payment(),
+                    attempt: sample.attempt(),
+                    route,
+                    until: Instant::now() + *route.rules.payments.running_wait + STORE_WAIT,
+                    client: None,
+                    turns: &self.turns,
+                };
+                let word = asking.ask().await.word();
+                sample.confirm(word).ok_or(Settling::UnprovenVoid)
+            }
+            Belief::Barred => Err(Settling::BarredVoid),
+            Belief::Unproven => Err(Settling::UnprovenVoid),
+            Belief::TooLate => Err(Settling::LateVoid),
+        }
     }
 }

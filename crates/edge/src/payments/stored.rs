@@ -3,11 +3,11 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use futures_util::stream;
+use futures_util::{StreamExt, stream};
 use http::header::CONTENT_LENGTH;
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
-use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body::{Body as _, Frame};
+use http_body_util::{BodyExt, BodyStream, StreamBody};
 use larkwire_ledger::Ending;
 use larkwire_runtime::Body;
 use larkwire_runtime::payment::{VERDICT, Verdict};
@@ -16,6 +16,7 @@ use super::keyed::Keyed;
 use super::turns::Turns;
 use super::{coding, grpc};
 use crate::buffer::Buffer;
+use crate::headers;
 use crate::refusal::{Answer, Refusal};
 
 /// The largest response that can be replayed, headers included.
@@ -27,14 +28,20 @@ const TRAILERS: &[u8] = b":trailers";
 const UNASKED: &str = "unasked";
 /// The largest body that is decoded for a retry that cannot read its coding.
 const MAX_DECODED_BYTES: u64 = 128 << 20;
+/// The most of a fetched response that is held in memory to be decoded.
+const MAX_HELD_BYTES: usize = 1 << 20;
 const PIECE_BYTES: u64 = 8 * 1024;
 
 pub(super) fn from_response(response: &Response<Buffer>, keyed: &Keyed) -> larkwire_ledger::Response {
+    in_ledgers_form(response, keyed.accepts(&coding::applied(response.headers())))
+}
+
+fn in_ledgers_form(response: &Response<Buffer>, was_asked_for: bool) -> larkwire_ledger::Response {
     let field = |(name, value): (&HeaderName, &HeaderValue)| {
         (Bytes::copy_from_slice(name.as_ref()), Bytes::copy_from_slice(value.as_bytes()))
     };
     let mut headers: Vec<_> = response.headers().iter().map(field).collect();
-    if !keyed.accepts(&coding::applied(response.headers())) {
+    if !was_asked_for {
         headers.push(field((&VERDICT, &HeaderValue::from_static(UNASKED))));
     }
     if let Some(trailers) = &response.body().trailers {
@@ -63,6 +70,36 @@ pub(super) async fn replay(stored: larkwire_ledger::Response, keyed: &Keyed, tur
         }
     }
     Ok(head.map(|()| Buffer::whole(stored.body.into(), trailers).into()))
+}
+
+/// The same for a response that the backend has kept. One that is too long to hold keeps its coding.
+pub(super) async fn replay_fetched(response: Response<Body>, keyed: &Keyed, turns: &Turns) -> Answer {
+    let mut response = grpc::in_form_of(&keyed.formats, response);
+    let length = headers::content_length(response.headers()).or(response.body().size_hint().exact());
+    if keyed.accepts(&coding::applied(response.headers()))
+        || length.is_some_and(|it| it > MAX_HELD_BYTES as u64)
+    {
+        response.headers_mut().insert(VERDICT, Verdict::Replayed.into());
+        return Ok(response);
+    }
+    let _charge = keyed
+        .reserve(length.map_or(MAX_HELD_BYTES, |length| length as usize))
+        .await
+        .map_err(|_| Refusal::RUNNING)?;
+    let (head, mut body) = response.into_parts();
+    let mut whole = Response::from_parts(head, Buffer::whole(Vec::new(), None));
+    while let Some(frame) = body.frame().await {
+        match frame.map_err(|_| Refusal::RUNNING)?.into_data() {
+            Ok(piece) => whole.body_mut().data.extend_from_slice(&piece),
+            Err(frame) => whole.body_mut().trailers = frame.into_trailers().ok(),
+        }
+        if whole.body().data.len() > MAX_HELD_BYTES {
+            whole.headers_mut().insert(VERDICT, Verdict::Replayed.into());
+            let joined = |start: Buffer| BodyStream::new(Body::from(start)).chain(BodyStream::new(body));
+            return Ok(whole.map(|start| Body::new(StreamBody::new(joined(start)))));
+        }
+    }
+    replay(in_ledgers_form(&whole, true), keyed, turns).await
 }
 
 /// For the payer, whose response was not kept. A gRPC call's failure is all that its client needs of it.

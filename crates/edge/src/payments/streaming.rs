@@ -47,6 +47,8 @@ pub(super) struct Reply {
     sent: usize,
     share: Share,
     _held: Option<Hold>,
+    /// Nobody reads it before its end, so it cannot wait for room.
+    is_withheld: bool,
 }
 
 enum Client {
@@ -71,10 +73,18 @@ pub(super) struct Ended {
     pub(super) is_all: bool,
     pub(super) grpc: grpc::Status,
     /// Those of its trailers, if it is of gRPC.
-    pub(super) marks: Marks,
+    marks: Marks,
+    /// Its gRPC status, or the lack of one, came after a head that had told of no error.
+    is_decided_late: bool,
 }
 
 impl Ended {
+    /// The marks that speak for how it ended. Those `in_head` were sent before a late gRPC status, which a library or a
+    /// proxy may have written. So they vouch for such a status only if it `is_trusted`.
+    pub(super) fn marks(&self, in_head: Marks, is_trusted: impl Fn(grpc::Status) -> bool) -> Marks {
+        if self.is_decided_late && !is_trusted(self.grpc) { self.marks } else { in_head.and(self.marks) }
+    }
+
     pub(super) fn ending(&self) -> larkwire_ledger::Ending {
         let grpc_status = match self.grpc {
             grpc::Status::Code(code) => Some(code.into()),
@@ -86,7 +96,17 @@ impl Ended {
 
 impl Reply {
     pub(super) fn new(client: oneshot::Sender<Answer>, share: Share) -> Self {
-        Self { client: Client::Waiting(client), sent: 0, share, _held: None }
+        Self { client: Client::Waiting(client), sent: 0, share, _held: None, is_withheld: false }
+    }
+
+    /// For a response that is given to its client only once all of it has been read.
+    pub(super) fn withheld(client: oneshot::Sender<Answer>, share: Share) -> Self {
+        Self { is_withheld: true, ..Self::new(client, share) }
+    }
+
+    /// Whether the client has been left behind, or has left.
+    pub(super) fn is_lost(&self) -> bool {
+        matches!(self.client, Client::Gone { .. })
     }
 
     /// Reads `response` to its end. The body itself fails if the backend stalls. `lane` is awaited only if it is needed.
@@ -197,10 +217,20 @@ impl Reply {
         let status = status.or_else(|| grpc::Status::in_fields(&in_body, None));
         let grpc =
             status.unwrap_or(if framing.is_some() { grpc::Status::Unread } else { grpc::Status::NotGrpc });
-        let marks = trailers.as_mut().map(Marks::take).unwrap_or_default().or(Marks::take(&mut in_body));
+        let marks = trailers.as_mut().map(Marks::take).unwrap_or_default().and(Marks::take(&mut in_body));
+        let is_trailers_only = head.headers().contains_key(grpc::STATUS)
+            && trailers.as_ref().is_none_or(|trailers| !trailers.contains_key(grpc::STATUS));
+        let is_decided_late =
+            grpc != grpc::Status::NotGrpc && head.status().is_success() && !is_trailers_only;
         let marks = if grpc == grpc::Status::NotGrpc { Marks::default() } else { marks };
         trailers.take_if(|trailers| trailers.is_empty());
-        Ok(Ended { response: head.map(|()| Buffer::whole(data, trailers)), is_all, grpc, marks })
+        Ok(Ended {
+            response: head.map(|()| Buffer::whole(data, trailers)),
+            is_all,
+            grpc,
+            marks,
+            is_decided_late,
+        })
     }
 
     /// Whether nothing has left yet.
@@ -245,7 +275,7 @@ impl Reply {
         let unsent = &data[std::mem::replace(&mut self.sent, data.len())..];
         if let Client::Streaming(outlet) = &mut self.client
             && outlet.backlog.push(Bytes::copy_from_slice(unsent)).await.is_err()
-            && outlet.progress.clone().timeout(limit, self.hand_over()).await.is_none()
+            && (self.is_withheld || outlet.progress.clone().timeout(limit, self.hand_over()).await.is_none())
         {
             self.client = Client::Gone { since: Instant::now() };
         }

@@ -1,7 +1,7 @@
 //! Asks backends about the claims that no request is seeing to. The ledger says which are this edge's to ask about.
 
 use std::cell::RefCell;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -11,14 +11,14 @@ use futures_util::stream::{self, FuturesUnordered};
 use larkwire_ledger::Inquiry;
 use tokio::time::Instant;
 
-use super::Payments;
+use super::{Payments, handler};
 use crate::routes::Route;
 
 /// How many questions about one shard's claims are open at once.
 const AT_ONCE: usize = 64;
 
 impl Payments {
-    /// Goes on for as long as its worker runs. `routes` gives that worker's routes that have a `settle_path`.
+    /// Goes on for as long as its worker runs. `routes` gives that worker's routes that have a `settle_path`, once for each pool.
     pub(crate) async fn sweep(self: Arc<Self>, routes: impl Fn() -> Vec<Arc<Route>>) {
         let shards = 0..self.ledger.shards_available().len();
         join_all(shards.map(|shard| self.sweep_shard(shard, &routes))).await;
@@ -27,15 +27,23 @@ impl Payments {
     /// A question that hangs holds up neither the others nor the next sweep, whose finds replace those that still wait.
     async fn sweep_shard(&self, shard: usize, routes: &impl Fn() -> Vec<Arc<Route>>) {
         let sweep = async || {
-            let names = BTreeSet::from_iter(routes().iter().map(|route| route.rules.name()));
+            let mut names = BTreeMap::<_, String>::new();
+            for route in routes() {
+                names.entry(route.rules.name()).or_default().push_str(&handler::backends(&route));
+            }
             // The ledger logs its own outages.
             self.ledger.sweep(shard, &names).await.unwrap_or_default()
         };
         let mut sweeps = pin!(stream::repeat(()).then(|()| sweep()));
         let open = RefCell::new(BTreeSet::new());
         let settle = async |inquiry: Inquiry| {
-            if let Some(route) = routes().iter().find(|route| route.rules.name() == inquiry.route()) {
-                self.settle(&inquiry, route, Instant::now() + route.rules.head_timeout()).await;
+            let mut pools = routes();
+            pools.retain(|route| route.rules.name() == inquiry.route());
+            pools.sort_by_key(|route| !route.pool.has_healthy());
+            for route in pools {
+                if self.settle(&inquiry, &route, Instant::now() + route.rules.head_timeout()).await {
+                    break;
+                }
             }
             open.borrow_mut().remove(&inquiry.question().attempt());
         };

@@ -39,6 +39,13 @@ pub(super) fn resolve(location: &[u8], base: &str) -> Option<Uri> {
     format!("/{}{rest}", segments.join("/")).parse().ok()
 }
 
+/// A router may decode a path before it redirects, so here an escaped slash is a slash.
+pub(super) fn differ_only_in_slashes(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|path| Vec::from_iter(percent_decode(path.as_bytes())));
+    let names = |path| <[u8]>::split(path, |&byte| byte == b'/').filter(|name| !name.is_empty());
+    one != other && names(&one).eq(names(&other))
+}
+
 /// An escaped slash is not a slash, so segments are decoded one by one.
 fn path(path: &str) -> Vec<u8> {
     join(path.split('/').map(|segment| percent_decode(segment.as_bytes()).collect()))

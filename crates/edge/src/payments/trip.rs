@@ -35,6 +35,7 @@ pub(super) enum Trip {
 /// A response that has yet to be read.
 pub(super) struct Arrival<'a, L> {
     pub(super) claim: &'a Claim,
+    pub(super) head: &'a Head,
     pub(super) route: &'a Route,
     pub(super) reply: &'a mut Reply,
     /// It is awaited only if it is needed.
@@ -60,12 +61,16 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
     /// For a claim that was made under `settle_path`. An error is a result only if it names the attempt. A success is
     /// one anyway, and `on_unnamed_success` hears of it as soon as that is known.
     pub(super) async fn judge_by_contract(self, relayed: Relayed, on_unnamed_success: impl Fn()) -> Trip {
-        let Self { claim, route, reply, lane } = self;
+        let Self { claim, head, route, reply, lane } = self;
         let Relayed { mut response, ending, is_repeat } = relayed;
         let in_head = Marks::take(response.headers_mut());
         let status = response.status();
         let is_grpc = grpc::has_status(&response);
         match in_head.author(claim.attempt()) {
+            // Both copies have the attempt's name, so the second's error says nothing of the first.
+            Some(Author::This) if is_repeat && status.as_u16() >= 400 => {
+                return Trip::unknown(Refusal::BACKEND_FAILED);
+            }
             Some(Author::This) => {}
             Some(Author::Another) => return Trip::unknown(Refusal::IN_DOUBT),
             None if is_refused(route, status) && !is_repeat => {
@@ -77,16 +82,19 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
                 let objection = is_objection.then(|| response.map(Buffer::new));
                 return Trip::Unknown { cause: Refusal::GATEWAY_FAILED, objection };
             }
-            None if is_grpc => {}
+            None if is_grpc || only_mends_slashes(head, &response) => {}
             None => on_unnamed_success(),
         }
-        let mut ended = match reply.collect(response, ending, &route.rules, lane).await {
+        let ended = match reply.collect(response, ending, &route.rules, lane).await {
             Ok(ended) => ended,
             Err(refusal) => return Trip::unknown(refusal),
         };
-        match in_head.or(std::mem::take(&mut ended.marks)).author(claim.attempt()) {
+        match ended.marks(in_head, is_ok).author(claim.attempt()) {
             Some(Author::Another) => Trip::unknown(Refusal::IN_DOUBT),
             _ if ended.grpc == grpc::Status::Unread && status.is_success() => {
+                Trip::unknown(Refusal::BACKEND_FAILED)
+            }
+            Some(Author::This) if is_repeat && ended.ending().is_error() => {
                 Trip::unknown(Refusal::BACKEND_FAILED)
             }
             Some(Author::This) => Trip::Answered { ended, is_named: true },
@@ -107,14 +115,14 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
 
     /// For any other claim. What a proxy may have made is a result only if it names an attempt.
     pub(super) async fn judge_by_status(self, relayed: Relayed) -> Trip {
-        let Self { claim, route, reply, lane } = self;
+        let Self { claim, route, reply, lane, .. } = self;
         let Relayed { mut response, ending, is_repeat } = relayed;
         let in_head = Marks::take(response.headers_mut());
         let is_named = in_head.author(claim.attempt()).is_some();
-        // An earlier copy or attempt may have run, and few answers speak for that one too.
-        let follows_another = claim.is_reclaimed() || is_repeat && !is_named;
-        if is_refused(route, response.status()) && !is_named || follows_another && !may_end_a_doubt(&response)
-        {
+        // An earlier copy or attempt may have run, and few answers speak for that one too. A mark says only that this
+        // answer is no proxy's.
+        let follows_another = claim.is_reclaimed() || is_repeat;
+        if is_refused(route, response.status()) || follows_another && !may_end_a_doubt(&response) {
             return match is_repeat {
                 true => Trip::unknown(Refusal::BACKEND_FAILED),
                 false => Trip::NotRun(Ok(response.map(Buffer::new))),
@@ -128,7 +136,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
             Ok(ended) => ended,
             Err(refusal) => return Trip::unknown(refusal),
         };
-        let is_named = is_named || ended.marks.author(claim.attempt()).is_some();
+        let is_named = ended.marks(in_head, is_ok).author(claim.attempt()).is_some();
         match (follows_another, ends_a_doubt(&ended)) {
             (false, _) if !is_direct && may_be_a_grpc_gateways(&ended, is_named) => {
                 Trip::unknown(Refusal::GATEWAY_FAILED)
@@ -139,6 +147,21 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
             (true, false) => Trip::NotRun(Err(Refusal::IN_DOUBT)),
         }
     }
+}
+
+fn is_ok(status: grpc::Status) -> bool {
+    status == grpc::Status::Code(grpc::OK)
+}
+
+/// Whether it redirects to the request's own path with slashes added or removed, as a router does before any handler runs.
+fn only_mends_slashes<B>(head: &Head, response: &Response<B>) -> bool {
+    let from = head.backend_uri();
+    let location = response.headers().get(LOCATION);
+    let Some(to) = location.and_then(|location| super::target::resolve(location.as_bytes(), from.path()))
+    else {
+        return false;
+    };
+    response.status().is_redirection() && super::target::differ_only_in_slashes(from.path(), to.path())
 }
 
 /// A redirect frees no key, or the payment could run both here and where it was sent.

@@ -42,7 +42,7 @@ const MOST_COMBINED: usize = 1024;
 pub(crate) struct Routes {
     table: Table,
     all: Vec<Arc<Route>>,
-    /// Those that have a `settle_path`.
+    /// Those that have a `settle_path`, with each of their pools.
     settling: Vec<Arc<Route>>,
     /// Those that were made for paths in which several routes have a say, by the chosen route or canary and the others.
     combined: Mutex<HashMap<(usize, table::Choice), Arc<Route>>>,
@@ -118,8 +118,9 @@ impl Routes {
             with_pool(route.pool.as_deref().map_or(&no_pool, |name| &pools[name]), canaries.collect())
         });
         let routes: Vec<_> = routes.collect();
+        let settling = routes.iter().filter(|route| route.rules.payments.settle_path.is_some());
         let settling =
-            routes.iter().filter(|route| route.rules.payments.settle_path.is_some()).cloned().collect();
+            settling.flat_map(|route| [route].into_iter().chain(&route.canaries)).cloned().collect();
         Self { table: table_of(config), all: routes, settling, combined: Mutex::default() }
     }
 

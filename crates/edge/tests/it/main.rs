@@ -77,6 +77,7 @@ mod unread_costs;
 mod unread_payments;
 mod upgrade;
 mod users;
+mod voids;
 mod websockets;
 mod whole_bodies;
 mod windows;

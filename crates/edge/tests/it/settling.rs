@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use http::{HeaderMap, Request, Response};
 use larkwire::Body;
-use larkwire::payment::Verdict::{Completed, Invalid, Replayed, Running, Taken, Unavailable, Unknown};
+use larkwire::payment::Verdict::{
+    Absent, Completed, Invalid, Replayed, Running, Taken, Unavailable, Unknown,
+};
 use larkwire_edge::Config;
 use larkwire_ledger::operator::Operator;
 
@@ -13,15 +15,15 @@ use crate::payments::status_query;
 use crate::scopes::{Issuer, SUB};
 use crate::support::{
     Exchange, KEY, Mock, PAID, PREAMBLE, SECRET, Site, eventually, folder, get, one_route, payment, request,
-    with,
+    soon, with,
 };
 
-const SETTLES: &str = "settle_path = '/settle'\nrunning_wait = '1h'";
+pub(crate) const SETTLES: &str = "settle_path = '/settle'\nrunning_wait = '1h'";
 /// An edge asks once, and leaves the rest to retries and sweeps.
-const IMPATIENT: &str = "settle_path = '/settle'\nrunning_wait = '1ms'";
-const NOT_YET: &str = "HTTP/1.1 503 \r\ncontent-length: 0\r\n\r\n";
+pub(crate) const IMPATIENT: &str = "settle_path = '/settle'\nrunning_wait = '1ms'";
+pub(crate) const NOT_YET: &str = "HTTP/1.1 503 \r\ncontent-length: 0\r\n\r\n";
 
-fn field(exchange: &Exchange, name: &str) -> String {
+pub(crate) fn field(exchange: &Exchange, name: &str) -> String {
     let prefix = format!("{name}: ");
     let values =
         Vec::from_iter(exchange.lines().iter().filter_map(|it| Some(it.strip_prefix(&prefix)?.to_owned())));
@@ -29,34 +31,45 @@ fn field(exchange: &Exchange, name: &str) -> String {
     values[0].clone()
 }
 
-fn result(status: u16, attempt: &str, body: &str) -> String {
+pub(crate) fn result(status: u16, attempt: &str, body: &str) -> String {
     format!(
         "HTTP/1.1 {status} \r\nlarkwire-result: {attempt}\r\ncontent-length: {}\r\n\r\n{body}",
         body.len()
     )
 }
 
-fn void(attempt: &str) -> String {
+pub(crate) fn void(attempt: &str) -> String {
     format!("HTTP/1.1 204 \r\nlarkwire-void: {attempt}\r\n\r\n")
 }
 
 /// The next request, which is a forward, and its attempt.
-async fn forward(backend: &mut Mock) -> (Exchange, String) {
+pub(crate) async fn forward(backend: &mut Mock) -> (Exchange, String) {
     let exchange = backend.next().await;
     let attempt = field(&exchange, "larkwire-attempt");
     (exchange, attempt)
 }
 
 /// The next request, which asks about `attempt`.
-async fn question(backend: &mut Mock, attempt: &str) -> Exchange {
+pub(crate) async fn question(backend: &mut Mock, attempt: &str) -> Exchange {
     let exchange = backend.next().await;
     assert_eq!(exchange.lines()[0], "POST /settle HTTP/1.1");
     assert_eq!(field(&exchange, "larkwire-settle"), attempt);
     exchange
 }
 
-async fn operator(site: &Site) -> Operator {
+pub(crate) async fn operator(site: &Site) -> Operator {
     Operator::open(site.folder.path().join("ledger.db").to_str().unwrap()).await.unwrap()
+}
+
+/// An edge whose operator has vouched for the route's handlers.
+async fn allowed(site: Site) -> Site {
+    operator(&site).await.allow_voids("/").await.unwrap();
+    site
+}
+
+pub(crate) async fn allowed_with_mock(rules: &str) -> (Site, Mock) {
+    let (site, backend) = Site::with_mock(rules).await;
+    (allowed(site).await, backend)
 }
 
 /// A claim that its edge has left, and its attempt.
@@ -101,10 +114,12 @@ async fn a_broken_call_that_ran_gives_its_receipt_and_replays_fetch_it() {
 
 #[tokio::test]
 async fn after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt() {
-    let (site, mut backend) = Site::with_mock(SETTLES).await;
+    let (site, mut backend) = allowed_with_mock(SETTLES).await;
     let mut attempts = Vec::new();
     let again = (503, Some(Unavailable));
-    for (status, expected) in [(500, again), (409, again), (422, (422, Some(Invalid)))] {
+    for (status, expected) in
+        [(500, again), (409, again), (422, (422, Some(Invalid))), (404, (404, Some(Unavailable)))]
+    {
         let sent = site.send(payment());
         let (call, attempt) = forward(&mut backend).await;
         call.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 3\r\n\r\nwhy")).await;
@@ -112,7 +127,7 @@ async fn after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt() {
         let answer = sent.await.unwrap();
         assert_eq!(answer.gist(), expected);
         match status {
-            422 => assert_eq!(answer.body, "why"),
+            404 | 422 => assert_eq!(answer.body, "why"),
             _ => assert!(
                 answer.headers["retry-after"] == "0" && answer.headers["larkwire-reason"] == "backend_down"
             ),
@@ -123,10 +138,8 @@ async fn after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt() {
 }
 
 #[tokio::test]
-async fn an_error_that_names_its_attempt_is_final_even_if_the_route_lists_it() {
-    for rules in
-        [SETTLES, "", "settle_path = '/settle'\nrefused_statuses = [503]", "refused_statuses = [503]"]
-    {
+async fn an_error_that_names_its_attempt_is_final_even_if_a_settling_route_lists_it() {
+    for rules in [SETTLES, "", "settle_path = '/settle'\nrefused_statuses = [503]"] {
         let (site, mut backend) = Site::with_mock(rules).await;
         let first = site.send(payment());
         let (call, attempt) = forward(&mut backend).await;
@@ -139,7 +152,7 @@ async fn an_error_that_names_its_attempt_is_final_even_if_the_route_lists_it() {
 
 #[tokio::test]
 async fn an_answer_that_does_not_name_the_attempt_settles_nothing() {
-    let (site, mut backend) = Site::with_mock(SETTLES).await;
+    let (site, mut backend) = allowed_with_mock(SETTLES).await;
     let first = site.send(payment());
     let (_, attempt) = forward(&mut backend).await;
     let failed = format!("HTTP/1.1 500 \r\nlarkwire-void: {attempt}\r\ncontent-length: 0\r\n\r\n");
@@ -186,7 +199,7 @@ async fn a_response_that_is_too_large_to_store_is_fetched_while_the_backend_has_
 
 #[tokio::test]
 async fn a_retry_voids_a_live_copy_which_then_waits_for_the_retrys_receipt() {
-    let (site, mut backend) = Site::with_mock(SETTLES).await;
+    let (site, mut backend) = allowed_with_mock(SETTLES).await;
     let other = site.sibling(&one_route(&[&backend.url], SETTLES)).await;
     let first = site.send(payment());
     let (late, voided) = forward(&mut backend).await;
@@ -205,8 +218,98 @@ async fn a_retry_voids_a_live_copy_which_then_waits_for_the_retrys_receipt() {
 }
 
 #[tokio::test]
+async fn a_voided_request_that_hears_of_its_successor_is_answered_as_a_retry_would_be() {
+    for (login, expected) in [("Bearer ann", (201, Some(Replayed))), ("Bearer bob", (403, Some(Taken)))] {
+        let (site, mut backend) = allowed_with_mock(SETTLES).await;
+        let first = site.send(payment());
+        let (late, voided) = forward(&mut backend).await;
+        let retry = site.send(payment());
+        question(&mut backend, &voided).await.respond(void(&voided)).await;
+        let (call, refused) = forward(&mut backend).await;
+        call.respond(NOT_YET).await;
+        question(&mut backend, &refused).await.respond(void(&refused)).await;
+        retry.await.unwrap();
+        let successor = site.send(with(payment(), &[("authorization", login)]));
+        let (call, attempt) = forward(&mut backend).await;
+        call.respond(result(201, &attempt, "paid")).await;
+        successor.await.unwrap();
+
+        late.respond("HTTP/1.1 409 \r\ncontent-length: 0\r\n\r\n").await;
+        question(&mut backend, &voided).await.respond(result(201, &attempt, "paid")).await;
+        assert_eq!(first.await.unwrap().gist(), expected);
+        site.metric("larkwire_payments_executed_total 1").await;
+    }
+}
+
+#[tokio::test]
+async fn with_no_settle_path_a_listed_status_frees_the_key_although_it_is_marked() {
+    let (site, mut backend) = Site::with_mock("refused_statuses = [401]").await;
+    for (status, verdict) in [(401, Some(Invalid)), (201, None)] {
+        let sent = site.send(payment());
+        let (call, attempt) = forward(&mut backend).await;
+        call.respond(result(status, &attempt, "")).await;
+        assert_eq!(sent.await.unwrap().gist(), (status, verdict));
+    }
+}
+
+#[tokio::test]
+async fn a_fetch_that_fails_is_not_final_and_one_that_works_is_decoded_for_its_caller() {
+    let (site, mut backend) = Site::with_mock(IMPATIENT).await;
+    let first = site.send(payment());
+    let (_, attempt) = forward(&mut backend).await;
+    question(&mut backend, &attempt).await.respond(result(201, &attempt, "paid")).await;
+    first.await.unwrap();
+    let retry = site.send(payment());
+    question(&mut backend, &attempt).await.respond(NOT_YET).await;
+    assert_eq!(retry.await.unwrap().gist(), (409, Some(Running)));
+
+    let mut coded = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    std::io::Write::write_all(&mut coded, b"paid").unwrap();
+    let coded = coded.finish().unwrap();
+    let head = format!(
+        "HTTP/1.1 201 \r\nlarkwire-result: {attempt}\r\ncontent-encoding: gzip\r\ncontent-length: {}\r\n\r\n",
+        coded.len()
+    );
+    let retry = site.send(with(payment(), &[("accept-encoding", "identity")]));
+    question(&mut backend, &attempt).await.respond([head.as_bytes(), &coded].concat()).await;
+    let retry = retry.await.unwrap();
+    assert_eq!((retry.gist(), &*retry.body), ((201, Some(Replayed)), "paid"));
+}
+
+#[tokio::test]
+async fn a_fetched_response_needs_no_room_in_the_spool() {
+    let mut backend = Mock::start();
+    let site = Site::start(&format!("spool_budget = '4MiB'\n{}", one_route(&[&backend.url], SETTLES))).await;
+    let receipt = "x".repeat(6_000_000);
+    for name in ["larkwire-attempt", "larkwire-settle"] {
+        let sent = site.send(payment());
+        let call = backend.next().await;
+        let attempt = field(&call, name);
+        soon("its end", call.respond(result(201, &attempt, &receipt))).await;
+        assert!(soon("the receipt", sent).await.unwrap().body == receipt);
+    }
+}
+
+#[tokio::test]
+async fn where_the_backend_decides_whether_a_key_has_run_the_ledger_does_not_say_absent() {
+    for (rules, verdict) in [("", Absent), ("backend_deduplicates = true", Unknown)] {
+        let (site, _backend) = Site::with_mock(&format!("{SETTLES}\n{rules}")).await;
+        assert_eq!(site.ask(status_query()).await.verdict, Some(verdict));
+    }
+}
+
+#[tokio::test]
+async fn a_payment_for_a_host_with_no_name_is_refused() {
+    let (site, backend) = Site::with_mock(IMPATIENT).await;
+    let text =
+        format!("POST /pay HTTP/1.1\r\nhost: .\r\nidempotency-key: {KEY}\r\nconnection: close\r\n\r\n");
+    assert!(site.send_http1(&text).await.unwrap().contains("bad_host"));
+    assert_eq!(backend.requests(), 0);
+}
+
+#[tokio::test]
 async fn a_call_that_ends_after_a_retry_has_stored_its_result_still_gives_its_receipt() {
-    let (site, mut backend) = Site::with_mock(SETTLES).await;
+    let (site, mut backend) = allowed_with_mock(SETTLES).await;
     let first = site.send(payment());
     let (slow, attempt) = forward(&mut backend).await;
     let retry = site.send(payment());
@@ -220,7 +323,7 @@ async fn a_call_that_ends_after_a_retry_has_stored_its_result_still_gives_its_re
 
 #[tokio::test]
 async fn a_sweep_settles_an_abandoned_claim_and_a_status_query_never_asks() {
-    let (site, mut backend) = Site::with_mock(IMPATIENT).await;
+    let (site, mut backend) = allowed_with_mock(IMPATIENT).await;
     let attempt = abandoned(&site, &mut backend).await;
     let swept = question(&mut backend, &attempt).await;
     assert_eq!(site.ask(status_query()).await.gist(), (409, Some(Running)));
@@ -293,20 +396,6 @@ async fn a_success_that_names_no_attempt_and_breaks_off_is_not_voided() {
     assert_eq!(sent.await.unwrap().gist(), (409, Some(Running)));
 }
 
-/// The edge sees the same as if the handler had died before its insert, so no edge could do better.
-#[tokio::test]
-async fn a_handler_that_keeps_no_row_runs_twice_if_it_is_voided_before_any_success_is_seen() {
-    let (site, mut backend) = Site::with_mock(SETTLES).await;
-    let first = site.send(payment());
-    let (mut charged, attempt) = forward(&mut backend).await;
-    assert_eq!(charged.body().await, b"10 EUR");
-    drop(charged);
-    question(&mut backend, &attempt).await.respond(void(&attempt)).await;
-    assert_eq!(first.await.unwrap().gist(), (503, Some(Unavailable)));
-    let _retry = site.send(payment());
-    assert_eq!(forward(&mut backend).await.0.body().await, b"10 EUR");
-}
-
 #[tokio::test]
 async fn a_question_names_the_user_only_on_a_per_user_host_and_a_fetch_goes_only_to_that_user() {
     for (folder, named) in
@@ -374,7 +463,7 @@ async fn a_call_at_a_backend_that_has_stopped_answering_is_settled_through_anoth
 
 async fn stall_a_call(has_run: bool) {
     let mut backends = [Mock::start(), Mock::start()];
-    let site = Site::start(&one_route(&[&backends[0].url, &backends[1].url], SETTLES)).await;
+    let site = allowed(Site::start(&one_route(&[&backends[0].url, &backends[1].url], SETTLES)).await).await;
     backends.iter().for_each(|backend| backend.set_healthy(false));
     let sent = site.send(payment());
     let [first, second] = &mut backends;
@@ -398,7 +487,9 @@ async fn stall_a_call(has_run: bool) {
 #[tokio::test]
 async fn under_backend_deduplicates_a_broken_call_goes_to_another_backend_at_once() {
     let refused = "HTTP/1.1 401 \r\ncontent-length: 0\r\n\r\n";
-    for (answer, expected) in [(PAID, (201, None)), (refused, (502, Some(Unknown)))] {
+    let marked = result(409, "ATTEMPT", "the key is locked");
+    let doubt = (502, Some(Unknown));
+    for (answer, expected) in [(PAID, (201, None)), (refused, doubt), (&marked, doubt)] {
         let mut backends = [Mock::start(), Mock::start()];
         let rules = "backend_deduplicates = true\nrefused_statuses = [401]";
         let site = Site::start(&one_route(&[&backends[0].url, &backends[1].url], rules)).await;
@@ -410,10 +501,10 @@ async fn under_backend_deduplicates_a_broken_call_goes_to_another_backend_at_onc
         };
         let (repeat, same) = forward(other).await;
         assert_eq!(same, attempt);
-        assert_eq!(repeat.respond(answer).await, b"10 EUR");
+        assert_eq!(repeat.respond(answer.replace("ATTEMPT", &attempt)).await, b"10 EUR");
         assert_eq!(sent.await.unwrap().gist(), expected);
         // The first copy may have run, so the refusal of the second frees nothing.
-        assert_eq!(operator(&site).await.list().await.unwrap().len(), usize::from(answer == refused));
+        assert_eq!(operator(&site).await.list().await.unwrap().len(), usize::from(answer != PAID));
     }
 }
 
@@ -515,9 +606,53 @@ mod grpc {
         }
     }
 
+    /// Answers with a head that names the attempt, and then with `code`.
+    async fn answer_after_a_marked_head(backend: &mut http2::Backend, code: &str) {
+        let (request, mut respond) = backend.next().await;
+        let fields = request.headers();
+        let attempt = fields.get("larkwire-attempt").or(fields.get("larkwire-settle")).unwrap();
+        let head =
+            Response::builder().header("content-type", "application/grpc").header("larkwire-result", attempt);
+        let mut body = respond.send_response(head.body(()).unwrap(), false).unwrap();
+        body.send_trailers(map(&[("grpc-status", code)])).unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_mark_in_the_head_does_not_vouch_for_a_status_that_a_library_may_write() {
+        for saved in ["0", "9"] {
+            let (site, mut backend) = start().await;
+            let sent = site.send(call());
+            for code in ["4", "14", saved] {
+                answer_after_a_marked_head(&mut backend, code).await;
+            }
+            assert_eq!(sent.await.unwrap().trailers, Some(map(&[("grpc-status", saved)])));
+        }
+        let (site, mut backend) = http2::Backend::with_site("").await;
+        let sent = site.send(call());
+        answer_after_a_marked_head(&mut backend, "4").await;
+        assert_eq!(sent.await.unwrap().gist(), (502, Some(Unknown)));
+    }
+
+    #[tokio::test]
+    async fn a_fetched_response_comes_in_the_callers_form_of_grpc() {
+        let (site, mut backend) = start().await;
+        let web = || with(call(), &[("content-type", "application/grpc-web-text")]);
+        let first = site.send(web());
+        answer(&mut backend, "13", None).await;
+        answer(&mut backend, "0", Some(("larkwire-result", None))).await;
+        let first = first.await.unwrap();
+        let retry = site.send(web());
+        answer(&mut backend, "0", Some(("larkwire-result", None))).await;
+        for answer in [first, retry.await.unwrap()] {
+            assert_eq!(answer.headers["content-type"], "application/grpc-web-text");
+            assert_eq!((&*answer.body, answer.trailers), ("AAAAAARwYWlkgAAAABBncnBjLXN0YXR1czogMA0K", None));
+        }
+    }
+
     #[tokio::test]
     async fn a_voided_call_gets_the_status_that_found_fault_with_it() {
         let (site, mut backend) = start().await;
+        let site = allowed(site).await;
         for (code, expected) in
             [("16", (200, Some(Invalid))), ("10", (503, Some(Unavailable))), ("14", (503, Some(Unavailable)))]
         {
@@ -533,7 +668,7 @@ mod grpc {
         let (site, mut backend) = start().await;
         let sent = site.send(call());
         answer(&mut backend, "6", None).await;
-        answer(&mut backend, "0", Some(("larkwire-result", Some("another")))).await;
+        answer(&mut backend, "0", Some(("larkwire-result", Some(&"1".repeat(32))))).await;
         assert_eq!(sent.await.unwrap().gist(), (410, Some(Completed)));
     }
 

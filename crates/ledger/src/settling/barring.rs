@@ -15,8 +15,9 @@ impl Ledger {
         let route = route.to_owned();
         async move {
             if !is_new {
-                let in_reach = ledger.shards.drivers.iter().filter(|driver| driver.reach().is_some());
-                join_all(in_reach.map(|driver| bars::read(driver, &ledger.bars))).await;
+                let drivers = &ledger.shards.drivers;
+                let in_reach = (0..drivers.len()).filter(|&shard| drivers[shard].reach().is_some());
+                join_all(in_reach.map(|shard| bars::read(&ledger, shard))).await;
                 ledger.raise_bar(&route);
             }
         }

@@ -1,22 +1,27 @@
 //! Ends a claim by the word of its backend, which keeps a row for each attempt.
 //!
 //! Any edge may ask about a claim that was made under a route's `settle_path`, at any time. The backend gives the
-//! result, or voids that one attempt for good. So nothing here rests on a clock, or on the claim's own edge being dead.
+//! result, or voids that one attempt for good. So nothing here rests on the claim's own edge being dead.
 
 mod barring;
+mod belief;
+mod handler;
+mod proofs;
 mod sweep;
 
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
-use crate::bars::{self, Bars};
+pub use self::belief::{Belief, Sample, Void};
+pub(crate) use self::handler::short_hash;
+pub use self::handler::{Deployment, Handler};
+pub(crate) use self::proofs::Proofs;
+use crate::charter::Charter;
 use crate::clock::{self, View};
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
-use crate::record::{ClaimRecord, Stored, Terms};
+use crate::record::{ClaimRecord, Forward, Stored, Terms};
 use crate::safeguard::Safeguard;
 use crate::shards::{Halt, Layout};
 use crate::store::{ClaimRow, KeyOp, Op, Outcome, Row, Settled};
@@ -24,11 +29,12 @@ use crate::{Author, Claim, Ending, Error, Key, Ledger, Question};
 
 /// An open claim that its backend can be asked about.
 pub struct Inquiry {
-    /// That of the claim's shard.
-    driver: Arc<Driver>,
-    bars: Arc<Mutex<Bars>>,
+    ledger: Ledger,
+    shard: usize,
     question: Question,
     route: Arc<str>,
+    /// A claim of 0.6.0 has none.
+    forward: Option<Forward>,
     terms: Terms,
     /// Since the Unix epoch, by its edge's clock.
     claimed_at: Duration,
@@ -45,11 +51,6 @@ pub enum Standing {
     /// There is none any more.
     Gone,
 }
-
-/// The backend's word that an attempt will never run, on a route whose voids are believed.
-#[derive(Debug)]
-#[must_use = "the claim stays until its key is freed"]
-pub struct Void<'a>(&'a Inquiry);
 
 /// What a key holds once the claim of a void attempt has gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,11 +70,12 @@ impl Ledger {
     /// The means to ask about a claim that this process has just made, if that was [under a
     /// `settle_path`](crate::Payment::settled_through).
     pub fn own_inquiry(&self, claim: &Claim) -> Option<Inquiry> {
-        let (key, route) = claim.settling.as_deref()?;
+        let (key, route, forward) = claim.settling.as_deref()?;
         debug_assert!(!claim.is_reclaimed(), "an earlier attempt may have run, and have no row");
         Some(Inquiry {
-            driver: claim.driver.clone(),
-            bars: self.bars.clone(),
+            ledger: self.clone(),
+            shard: self.shards.drivers.iter().position(|driver| driver.is(&claim.driver))?,
+            forward: Some(*forward),
             question: Question::new(key.clone(), claim.token),
             route: route.clone(),
             terms: (*claim.terms).clone(),
@@ -116,8 +118,9 @@ impl Inquiry {
         let question = Question::new(record.key, row.token);
         // A record that does not belong at its address is damaged.
         (question.address() == id).then(|| Self {
-            driver: Arc::new(ledger.shards.drivers[shard].clone()),
-            bars: ledger.bars.clone(),
+            ledger: ledger.clone(),
+            shard,
+            forward: record.forward,
             question,
             route: route.into(),
             terms: record.terms,
@@ -146,41 +149,44 @@ impl Inquiry {
         self.is_running
     }
 
-    /// Stores the backend's word that the payment ran, unless the claim has ended meanwhile. The response stays with
-    /// the backend. After an error or a drop the ledger keeps trying.
-    pub async fn store(&self, author: Author, ending: Ending) -> Result<(), Error> {
+    /// Whether the claim is still in the ledger.
+    pub async fn stands(&self) -> Result<bool, Error> {
+        let (_, outcome) =
+            self.driver().submit(Op::Key(self.question.address(), KeyOp::Read), IfLate::Drop).await?;
+        Ok(matches!(outcome.into_row(), Some(Row::Claim(row)) if row.token == self.question.token()))
+    }
+
+    /// Stores the backend's word that the payment ran, unless the claim has ended meanwhile, and says whether it did. The
+    /// response stays with the backend. After an error or a drop the ledger keeps trying.
+    pub async fn store(&self, author: Author, ending: Ending) -> Result<bool, Error> {
         let token = self.question.token();
         let response = match author {
             Author::Another if Safeguard::OwnReceipt.holds() => Stored::Nothing,
             Author::This | Author::Another => Stored::AtBackend { token },
         };
+        if author == Author::This {
+            self.prove();
+        }
         let row = Settled::new(&self.terms, ending, response);
-        self.submit(KeyOp::Settle { token, row }).await.map(drop)
+        Ok(matches!(self.submit(KeyOp::Settle { token, row }).await?, Outcome::Applied))
     }
 
-    /// Believes the backend's word that the attempt is void, unless the route's voids are [barred](Ledger::bar_voids).
-    pub async fn believe_void(&self) -> Result<Option<Void<'_>>, Error> {
-        bars::read(&self.driver, &self.bars).await?;
-        if self.bars.lock().is_barred(&self.route) && Safeguard::VoidBar.holds() {
-            return Ok(None);
-        }
-        Ok(Some(Void(self)))
+    fn driver(&self) -> &Driver {
+        &self.ledger.shards.drivers[self.shard]
     }
 
     async fn submit(&self, op: KeyOp) -> Result<Outcome, Error> {
         let op = Op::Key(self.question.address(), op);
-        Ok(self.driver.submit(op, IfLate::Persist).await?.1)
+        Ok(self.driver().submit(op, IfLate::Persist).await?.1)
     }
 }
 
-impl Void<'_> {
-    /// Removes the claim, so that the key is as if it had never been used. After an error the ledger keeps trying.
-    pub async fn free(self) -> Result<Freed, Error> {
-        Ok(match self.0.submit(KeyOp::Release { token: self.0.question.token() }).await? {
-            Outcome::Found(Some(_)) => Freed::Succeeded,
-            _ => Freed::Unused,
-        })
+/// The ledger's identity at a shard that has given `view`. Proofs and allowances hold only under the one that they name.
+pub(crate) fn era(charter: &Charter, shard: usize, view: &View) -> i64 {
+    if !Safeguard::LostProof.holds() {
+        return 0;
     }
+    charter.identity(|other| (other == shard).then_some(view.identity))
 }
 
 impl fmt::Debug for Inquiry {

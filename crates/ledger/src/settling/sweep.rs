@@ -1,17 +1,17 @@
 //! Finds the claims that nobody is seeing to, so that they settle with no phone and no operator.
 //!
-//! A shard is swept once in each turn of its clock, by one of the edges that settle the same routes. Each edge looks at
+//! A shard is swept once in each turn of its clock, by one of the edges that settle the same routes at the same
+//! backends, so that no service takes another's turns. Each edge looks at
 //! a random moment. The first to find the turn free leaves a note, and of several notes the lowest wins. So a fleet
 //! of any size reads the claims, and asks about each, about as often as one edge would.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::Inquiry;
+use super::{Inquiry, short_hash};
 use crate::driver::{Driver, IfLate};
-use crate::hash::hash;
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
@@ -27,7 +27,13 @@ const MOST_SKIPPED_TURNS: u64 = 14;
 impl Ledger {
     /// Pauses, and then gives the claims of one shard that this process is to ask about now: those of `routes` whose
     /// edges have given up or fallen silent. It gives none while it is another edge's turn. Call it in a loop.
-    pub async fn sweep(&self, shard: usize, routes: &BTreeSet<String>) -> Result<Vec<Inquiry>, Error> {
+    ///
+    /// `routes` has each one's name, and a description of its backends.
+    pub async fn sweep(
+        &self,
+        shard: usize,
+        routes: &BTreeMap<String, String>,
+    ) -> Result<Vec<Inquiry>, Error> {
         sleep(PAUSE + random::part_of(PAUSE)).await;
         if routes.is_empty() || !self.can_settle() || !Safeguard::Sweep.holds() {
             return Ok(Vec::new());
@@ -37,7 +43,7 @@ impl Ledger {
         let driver = &self.shards.drivers[shard];
         driver.check()?;
         let turn = (view.clock.now / TURN_MILLIS).cast_unsigned();
-        let (read, has_turn) = tokio::join!(bars::read(driver, &self.bars), take_turn(driver, routes, turn));
+        let (read, has_turn) = tokio::join!(bars::read(self, shard), take_turn(driver, routes, turn));
         read?;
         let mut found = Vec::new();
         let mut next = has_turn?.then(|| Page::new(Table::Unsettled, KeyId::ALL));
@@ -49,7 +55,7 @@ impl Ledger {
                 if let Row::Claim(row) = row
                     && let Some(inquiry) = Inquiry::of_row(self, shard, &view, id, &row)
                     && !inquiry.is_running
-                    && routes.contains(inquiry.route())
+                    && routes.contains_key(inquiry.route())
                     && is_due(inquiry.age(), turn.wrapping_add(row.token.0.cast_unsigned()))
                 {
                     found.push(inquiry);
@@ -69,9 +75,11 @@ fn is_due(age: Duration, turn: u64) -> bool {
 }
 
 /// Each note has an address of its own, since PostgreSQL fails a batch that races another to put the same row.
-async fn take_turn(driver: &Driver, routes: &BTreeSet<String>, turn: u64) -> Result<bool, Error> {
-    let fleet = hash("sweep", routes.iter().map(String::as_bytes));
-    let fleet = u64::from_be_bytes(*fleet.first_chunk().expect("32 bytes"));
+async fn take_turn(driver: &Driver, routes: &BTreeMap<String, String>, turn: u64) -> Result<bool, Error> {
+    let fleet = short_hash(
+        "sweep",
+        routes.iter().flat_map(|(name, backends)| [name.as_bytes(), backends.as_bytes()]),
+    );
     let address = |lot: u32| {
         let second_half = turn << 32 | u64::from(lot);
         KeyId((u128::from(fleet) << 64 | u128::from(second_half)).to_be_bytes())

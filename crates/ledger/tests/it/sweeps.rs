@@ -1,11 +1,11 @@
 //! Edges share the work of asking about claims that have been left.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Freed, Ledger, Reclaim, Standing, Status};
+use larkwire_ledger::{Belief, Deployment, Freed, Ledger, Reclaim, Standing, Status};
 use tokio::time::Instant;
 
 use crate::support::{Store, attempt, granted, init, listed, open, payment, until};
@@ -29,7 +29,7 @@ async fn every_left_claim_of_the_route_is_found_and_a_bar_holds_at_another_edge(
     first.bar_voids("/pay/").await;
     first.flush().await.unwrap();
 
-    let routes = BTreeSet::from(["/pay/".to_owned()]);
+    let routes = BTreeMap::from([("/pay/".to_owned(), String::new())]);
     let mut found = Vec::new();
     until("a turn", async || {
         found = second.sweep(0, &routes).await.unwrap();
@@ -37,12 +37,14 @@ async fn every_left_claim_of_the_route_is_found_and_a_bar_holds_at_another_edge(
     })
     .await;
     assert_eq!(found.len(), names.len());
-    assert!(found[0].believe_void().await.unwrap().is_none());
+    let deployment = Deployment::new("/pay/");
+    assert!(matches!(found[0].weigh_void(deployment).await, Ok(Belief::Barred)));
 
     assert_eq!(Operator::open(&listed(&stores)).await.unwrap().allow_voids("/pay/").await, Ok(true));
     let Standing::Askable(inquiry) = second.inquiry(&attempt(&names[0]).key).await.unwrap() else { panic!() };
     for _ in ["freed", "found free"] {
-        assert_eq!(inquiry.believe_void().await.unwrap().unwrap().free().await, Ok(Freed::Unused));
+        let Ok(Belief::Void(void)) = inquiry.weigh_void(deployment).await else { panic!() };
+        assert_eq!(void.free().await, Ok(Freed::Unused));
     }
     assert_eq!(first.status(&attempt(&names[0])).await, Ok(Status::Absent));
 }
@@ -54,7 +56,7 @@ async fn four_hundred_edges_ask_about_a_claim_as_often_as_one_would() {
     let location = listed(&stores);
     let edges = join_all((0..400).map(|_| open(&location))).await;
     leave(&edges[0], "stuck", "/").await;
-    let routes = BTreeSet::from(["/".to_owned()]);
+    let routes = BTreeMap::from([("/".to_owned(), String::new())]);
     let end = Instant::now() + Duration::from_secs(20);
     let sweep = async |edge: &Ledger| {
         let mut questions = 0;
