@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use larkwire_ledger::operator::State;
+use larkwire_ledger::operator::{State, Unsettled};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
 
@@ -63,12 +63,7 @@ async fn start() {
     }
     // With `settle_path`, nobody has to.
     if world.settings.settling != Settling::Always {
-        spawn_local(async {
-            loop {
-                sleep(up_to(20_000)).await;
-                world.operator.resolve_doubts().await;
-            }
-        });
+        spawn_local(keep_resolving_doubts());
     }
 }
 
@@ -86,17 +81,46 @@ async fn wait_for_all() {
     }
 }
 
+/// Only a void can wait for more than the end of the faults: for evidence that its handler keeps rows.
 async fn doubts_settle_in_time() {
-    let claims = world().operator.list().await;
+    let world = world();
+    let has_not_run = |claim: &Unsettled| !matches!(payment::look_up(&claim.key), payment::Finding::Ran(_));
+    let left = check_doubts_end(world.operator.list().await, has_not_run, "the last fault").await;
+    if !left.is_empty() {
+        story::count("a void waits for evidence");
+        world.operator.allow_voids().await;
+        payment::prove_handlers().await;
+        let may_be_pruned = |_: &Unsettled| world.settings.key_retention < SETTLING;
+        check_doubts_end(left, may_be_pruned, "its handler was proved").await;
+    }
+    if world.settings.key_retention < SETTLING {
+        spawn_local(keep_resolving_doubts());
+    }
+}
+
+/// Gives those of `claims` that are left.
+async fn check_doubts_end(
+    claims: Vec<Unsettled>,
+    may_stay: impl Fn(&Unsettled) -> bool,
+    since: &str,
+) -> Vec<Unsettled> {
     sleep(SETTLING).await;
-    for claim in world().operator.list().await {
-        let is_old = claims.iter().any(|earlier| earlier.id() == claim.id());
-        let subject = payment::subject_of(&claim.key);
+    let mut left = world().operator.list().await;
+    left.retain(|claim| claims.iter().any(|earlier| earlier.id() == claim.id()));
+    for claim in &left {
         check!(
-            subject,
-            !is_old || claim.state == State::Running,
-            "its doubt is open, {SETTLING:?} after the last fault"
+            payment::subject_of(&claim.key),
+            claim.state == State::Running || may_stay(claim),
+            "its doubt is open, {SETTLING:?} after {since}"
         );
+    }
+    left
+}
+
+async fn keep_resolving_doubts() {
+    loop {
+        sleep(up_to(20_000)).await;
+        world().operator.resolve_doubts().await;
     }
 }
 

@@ -216,6 +216,9 @@ impl Site {
         self.kill_at_ever_later_moments(migrate).await;
         let said = self.ledger(migrate).await;
         assert_eq!(said.contains("without a trace"), self.release.is_of_format_1(), "{said}");
+        if self.release.settles() {
+            self.ledger(&["voids", "--allow", SETTLING]).await;
+        }
         let edge = self.start_edge(&payments).await;
         let client = Client::builder()
             .edge(edge.address())
@@ -332,8 +335,9 @@ impl Site {
             );
         }
         if self.release.settles() {
+            // No void is believed of a claim that is older than the retention.
             settings = format!(
-                "purge_list = {}\n{settings}\n\
+                "key_retention = '3650d'\npurge_list = {}\n{settings}\n\
                  [[route]]\nhost = '{SETTLING}'\nsettle_path = '/settle'\n\
                  [[route]]\nhost = '{SETTLING}'\npath = '/pay/unnamed'\nsettle_path = '/settle'\n",
                 json!(self.release.file("purges.txt"))

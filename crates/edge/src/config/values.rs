@@ -236,17 +236,48 @@ checked! {
     }
 }
 
-checked! {
-    /// A status with which a backend can refuse a request.
-    RefusedStatus(StatusCode) from "u16", |code: u16| {
+/// A status with which a backend can refuse a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "toml::Value")]
+pub(crate) enum RefusedStatus {
+    Http(StatusCode),
+    /// gRPC's. It is apart from 401, since many handlers pass it on from a later call of their own.
+    Unauthenticated,
+}
+
+impl TryFrom<u16> for RefusedStatus {
+    type Error = String;
+
+    fn try_from(code: u16) -> Result<Self, String> {
         match StatusCode::from_u16(code) {
-            Ok(status) if status.is_client_error() || status.is_server_error() => Ok(status),
-            Ok(status @ (StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT)) => Ok(status),
+            Ok(status) if status.is_client_error() || status.is_server_error() => Ok(Self::Http(status)),
+            Ok(status @ (StatusCode::TEMPORARY_REDIRECT | StatusCode::PERMANENT_REDIRECT)) => {
+                Ok(Self::Http(status))
+            }
             Ok(status) if status.is_redirection() => Err(format!(
                 "{code} is a redirect, which is stored as the payment's result: take it out, and pay at the final URL"
             )),
             _ => Err(format!("{code} is not an error status (400 to 599)")),
         }
+    }
+}
+
+impl TryFrom<toml::Value> for RefusedStatus {
+    type Error = String;
+
+    fn try_from(value: toml::Value) -> Result<Self, String> {
+        if value.as_str() == Some("UNAUTHENTICATED") {
+            return Ok(Self::Unauthenticated);
+        }
+        let code = value.as_integer().and_then(|code| u16::try_from(code).ok());
+        code.ok_or("write an HTTP status as a number, such as 401, or gRPC's as \"UNAUTHENTICATED\"")?
+            .try_into()
+    }
+}
+
+impl From<StatusCode> for RefusedStatus {
+    fn from(status: StatusCode) -> Self {
+        Self::Http(status)
     }
 }
 

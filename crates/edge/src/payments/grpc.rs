@@ -33,6 +33,7 @@ pub(super) const OK: u8 = 0;
 pub(super) const DEADLINE_EXCEEDED: u8 = 4;
 pub(super) const INTERNAL: u8 = 13;
 pub(super) const UNAVAILABLE: u8 = 14;
+pub(super) const UNAUTHENTICATED: u8 = 16;
 
 /// How a response says that its call ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -98,6 +98,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
                 Trip::unknown(Refusal::BACKEND_FAILED)
             }
             Some(Author::This) => Trip::Answered { ended, is_named: true },
+            None if is_refused_call(route, &ended, reply) && !is_repeat => Trip::NotRun(Ok(ended.response)),
             None if !is_grpc => Trip::Answered { ended, is_named: false },
             None if ended.grpc == grpc::Status::Code(grpc::OK) => {
                 on_unnamed_success();
@@ -138,6 +139,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
         };
         let is_named = ended.marks(in_head, is_ok).author(claim.attempt()).is_some();
         match (follows_another, ends_a_doubt(&ended)) {
+            (false, _) if is_refused_call(route, &ended, reply) => Trip::NotRun(Ok(ended.response)),
             (false, _) if !is_direct && may_be_a_grpc_gateways(&ended, is_named) => {
                 Trip::unknown(Refusal::GATEWAY_FAILED)
             }
@@ -167,6 +169,13 @@ fn only_mends_slashes<B>(head: &Head, response: &Response<B>) -> bool {
 /// A redirect frees no key, or the payment could run both here and where it was sent.
 fn is_refused(route: &Route, status: StatusCode) -> bool {
     route.rules.payments.refuses_with(status) && !status.is_redirection()
+}
+
+/// The same for a gRPC call. A handler that has begun a stream has acted.
+fn is_refused_call(route: &Route, ended: &Ended, reply: &Reply) -> bool {
+    ended.grpc == grpc::Status::Code(grpc::UNAUTHENTICATED)
+        && route.rules.payments.refuses_unauthenticated()
+        && reply.is_waiting()
 }
 
 /// Whether a proxy may have made this answer after it passed the payment on. That is what 502 and 504 mean (RFC 9110
@@ -212,7 +221,8 @@ pub(super) async fn send(
         Some(stall) => Upload::claimed(body, claim.tenure()).reporting_stall(stall.clone()),
         None => Upload::claimed(body, claim.tenure()),
     };
-    if !route.rules.payments.refused_statuses.iter().flatten().any(|status| status.is_redirection()) {
+    let redirects = [StatusCode::TEMPORARY_REDIRECT, StatusCode::PERMANENT_REDIRECT];
+    if !redirects.into_iter().any(|status| route.rules.payments.refuses_with(status)) {
         return route.send(head, upload(body), Delivery::Keyed).await;
     }
     let first = route.send(head, upload(body.clone()), Delivery::Keyed).await?;

@@ -58,7 +58,7 @@ fn weakness(way: &RouteSettings, own: &RouteSettings) -> Option<&'static str> {
             way.max_stream() > own.max_stream() || !way.streaming && way.max_body() > own.max_body(),
         ),
         ("settle_path", pay.settle_path.is_some() && pay.settle_path != own_pay.settle_path),
-        ("refused_statuses", pay.refused_statuses.iter().flatten().any(|it| !own_pay.refuses_with(**it))),
+        ("refused_statuses", pay.refused_statuses.iter().flatten().any(|it| !own_pay.refuses_with(*it))),
         ("backend_deduplicates", pay.backend_deduplicates && !own_pay.backend_deduplicates),
         ("backend_is_direct", pay.backend_is_direct && !own_pay.backend_is_direct),
         ("backend_reads_body_first", pay.backend_reads_body_first && !own_pay.backend_reads_body_first),

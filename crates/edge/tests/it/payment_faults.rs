@@ -70,7 +70,7 @@ async fn the_result_of_a_key_that_was_freed_meanwhile_is_stored() {
         exchange.respond(PAID).await;
         let first =
             if is_ledger_down { after_a_wait_for_the_ledger(first).await } else { first.await.unwrap() };
-        assert_eq!(first.gist(), (201, None));
+        assert_eq!(first.gist(), if is_ledger_down { (409, Some(Running)) } else { (201, None) });
         drop(lock);
         eventually("a result", async || matches!(site.ask(status_query()).await.status, 201 | 410)).await;
         assert_eq!((site.ask(payment()).await.gist(), backend.requests()), ((201, Some(Replayed)), 1));
@@ -264,14 +264,13 @@ pub(crate) async fn after_a_wait_for_the_ledger(mut sent: JoinHandle<Answer>) ->
 }
 
 #[tokio::test]
-async fn a_response_waits_for_the_ledger_and_reaches_its_rider_even_if_that_stalls() {
+async fn a_response_that_a_stalled_ledger_lacks_is_withheld_and_replayed_later() {
     let (site, mut backend) = Site::with_mock("").await;
     let first = site.send(payment());
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(PAID).await;
-    let first = after_a_wait_for_the_ledger(first).await;
-    assert_eq!((first.gist(), &*first.body), ((201, None), "paid"));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (409, Some(Running)));
 
     drop(lock);
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
@@ -286,7 +285,7 @@ async fn a_response_held_for_a_ledger_that_needs_a_person_is_not_in_doubt() {
     let [home, away] = ["ledger.db", "moved.db"].map(|name| site.folder.path().join(name));
     std::fs::rename(&home, &away).unwrap();
     exchange.respond(PAID).await;
-    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (201, None));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (409, Some(Running)));
 
     std::fs::rename(away, home).unwrap();
     eventually("a replay", async || site.ask(payment()).await.gist() == (201, Some(Replayed))).await;
@@ -317,7 +316,7 @@ async fn a_drain_sits_out_a_failover_of_the_ledger_for_a_response_that_it_holds(
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(PAID).await;
-    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (201, None));
+    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (409, Some(Running)));
     site.phone.close();
 
     let mut drain = std::pin::pin!(site.edge.drain());

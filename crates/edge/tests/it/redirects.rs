@@ -70,7 +70,10 @@ async fn a_redirect_waits_for_the_ledger_as_any_result_does() {
     let exchange = backend.next().await;
     let lock = site.lock_ledger();
     exchange.respond(redirect(307, "/v2")).await;
-    assert_eq!(after_a_wait_for_the_ledger(first).await.gist(), (307, None));
+    assert_eq!(
+        after_a_wait_for_the_ledger(first).await.gist(),
+        (409, Some(larkwire::payment::Verdict::Running))
+    );
     drop(lock);
     eventually("the redirect", async || site.ask(payment()).await.gist() == (307, Some(Replayed))).await;
     assert_eq!(backend.requests(), 1);

@@ -253,6 +253,16 @@ async fn with_no_settle_path_a_listed_status_frees_the_key_although_it_is_marked
 }
 
 #[tokio::test]
+async fn a_response_that_its_backend_keeps_is_given_although_the_ledger_stalls() {
+    let (site, mut backend) = Site::with_mock(SETTLES).await;
+    let first = site.send(payment());
+    let (call, attempt) = forward(&mut backend).await;
+    let _lock = site.lock_ledger();
+    call.respond(result(201, &attempt, "paid")).await;
+    assert_eq!(first.await.unwrap().gist(), (201, None));
+}
+
+#[tokio::test]
 async fn a_fetch_that_fails_is_not_final_and_one_that_works_is_decoded_for_its_caller() {
     let (site, mut backend) = Site::with_mock(IMPATIENT).await;
     let first = site.send(payment());
@@ -646,6 +656,24 @@ mod grpc {
         for answer in [first, retry.await.unwrap()] {
             assert_eq!(answer.headers["content-type"], "application/grpc-web-text");
             assert_eq!((&*answer.body, answer.trailers), ("AAAAAARwYWlkgAAAABBncnBjLXN0YXR1czogMA0K", None));
+        }
+    }
+
+    #[tokio::test]
+    async fn unauthenticated_frees_a_key_only_if_the_route_lists_it() {
+        for (listed, first, later) in
+            [("401", None, Replayed), ("401, 'UNAUTHENTICATED'", Some(Invalid), Absent)]
+        {
+            let (site, mut backend) =
+                http2::Backend::with_site(&format!("refused_statuses = [{listed}]")).await;
+            let sent = site.send(call());
+            let (_request, mut respond) = backend.next().await;
+            let head =
+                Response::builder().header("content-type", "application/grpc").header("grpc-status", "16");
+            respond.send_response(head.body(()).unwrap(), true).unwrap();
+            assert_eq!(sent.await.unwrap().gist(), (200, first));
+            let status = site.ask(with(status_query(), &[SECRET])).await;
+            assert_eq!(status.verdict, Some(later));
         }
     }
 

@@ -57,15 +57,19 @@ impl Inquiry {
         let Some(forward) = self.forward else {
             return Ok(if is_allowed { Belief::Void(Void(self)) } else { Belief::Unproven });
         };
-        let proof = Subject::Handler(forward.handler).read(self.driver(), era).await?;
-        if proof.is_none() && !is_allowed {
+        if !is_allowed && Subject::Handler(forward.handler).read(self.driver(), era).await?.is_none() {
             return Ok(Belief::Unproven);
         }
         if deployment == forward.deployment || !Safeguard::SameService.holds() {
             return Ok(Belief::Void(Void(self)));
         }
-        let own = Subject::Deployment(forward.deployment).read(self.driver(), era).await?;
-        Ok(own.or(proof).map_or(Belief::Unproven, |note| Belief::IfShared(Sample { inquiry: self, note })))
+        // An edge may die before its own backends have given a result.
+        for subject in [Subject::Deployment(forward.deployment), Subject::host_of(self)] {
+            if let Some(note) = subject.read(self.driver(), era).await? {
+                return Ok(Belief::IfShared(Sample { inquiry: self, note }));
+            }
+        }
+        Ok(Belief::Unproven)
     }
 
     /// Reads those of the claim's shard, and of any other in reach that this process has yet to read. The claim's may have

@@ -42,6 +42,8 @@ impl Record for Note {}
 pub(super) enum Subject {
     Handler(u64),
     Deployment(Deployment),
+    /// Every handler of one route at one host.
+    Host(u64),
 }
 
 /// The notes that this process has written, by the first half of their addresses.
@@ -64,11 +66,13 @@ impl Inquiry {
         let Some(forward) = self.forward else { return };
         let Ok(layout) = self.ledger.shards.layout() else { return };
         let note = Note { payment: self.question.payment(), attempt: self.question.attempt() };
+        let host = Subject::host_of(self);
         let now = Instant::now();
         for (shard, driver) in self.ledger.shards.drivers.iter().enumerate() {
             let Some(view) = layout.view(shard) else { continue };
             let life = Duration::from_millis(view.retention.cast_unsigned()) / RENEWALS;
-            for subject in [Subject::Deployment(forward.deployment), Subject::Handler(forward.handler)] {
+            for subject in [Subject::Deployment(forward.deployment), Subject::Handler(forward.handler), host]
+            {
                 let prefix = subject.prefix(era(layout.charter(), shard, &view));
                 if driver.reach().is_some() && self.ledger.proofs.lock().take_due(prefix, shard, now, life) {
                     // Each note has an address of its own, since PostgreSQL fails a batch that races another to one row.
@@ -81,8 +85,12 @@ impl Inquiry {
 }
 
 impl Subject {
+    pub(super) fn host_of(inquiry: &Inquiry) -> Self {
+        Self::Host(short_hash("host", [&inquiry.route, inquiry.question.key().host()].map(str::as_bytes)))
+    }
+
     fn prefix(self, era: i64) -> u64 {
-        let (Self::Handler(name) | Self::Deployment(Deployment(name))) = self;
+        let (Self::Handler(name) | Self::Deployment(Deployment(name)) | Self::Host(name)) = self;
         short_hash("proof", [&era.to_be_bytes()[..], &name.to_be_bytes()])
     }
 

@@ -48,6 +48,16 @@ impl Operator {
         self.insist("list", &listed(), list).await
     }
 
+    /// Says that the handlers of the payments' routes keep their rows.
+    pub(crate) async fn allow_voids(&self) {
+        for host in [crate::world::settings::SHARED_HOST, PER_USER_HOST] {
+            let allow = async move |location: String| {
+                operator::Operator::open(&location).await?.allow_voids(&format!("{host}/payments/")).await
+            };
+            self.insist("voids --allow", &listed(), allow).await;
+        }
+    }
+
     /// Settles each doubt by the backends' records, where those are sure to stay as they are.
     pub(crate) async fn resolve_doubts(&self) {
         let resolve = async |location: String| {

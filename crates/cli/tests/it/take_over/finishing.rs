@@ -156,7 +156,7 @@ async fn a_further_take_over_waits_for_unstored_receipts_longer_than_a_stop_woul
     let call = begin_payment(&site).await;
     let stall = stall_ledger(&site);
     site.backend.release.cancel();
-    assert_eq!(call.await.unwrap(), Some(200));
+    assert_eq!(call.await.unwrap(), Some(409));
     let _second = site.take_over("second", "").await.unwrap();
     let mut third = std::pin::pin!(site.take_over("third", ""));
     timeout(Duration::from_secs(70), &mut third).await.expect_err("it waits");

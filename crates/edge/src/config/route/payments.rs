@@ -1,7 +1,5 @@
 //! A route's settings for payments. `docs/reference/payments.md` describes them.
 
-use http::StatusCode;
-
 use super::concern::concern;
 use crate::config::values::{Header, RefusedStatus, SettlePath, Span};
 
@@ -33,8 +31,13 @@ concern! {
 
 impl PaymentSettings {
     /// Whether the operator has said that the backend gives `status` only before it acts.
-    pub(crate) fn refuses_with(&self, status: StatusCode) -> bool {
-        self.refused_statuses.iter().flatten().any(|refused| **refused == status)
+    pub(crate) fn refuses_with(&self, status: impl Into<RefusedStatus>) -> bool {
+        self.refused_statuses.as_deref().unwrap_or_default().contains(&status.into())
+    }
+
+    /// The same for gRPC's `UNAUTHENTICATED`.
+    pub(crate) fn refuses_unauthenticated(&self) -> bool {
+        self.refuses_with(RefusedStatus::Unauthenticated)
     }
 
     pub(in crate::config) fn check_settling(&self, route_path: &str) -> Result<(), &'static str> {

@@ -104,6 +104,7 @@ pub(crate) async fn run_app(app: App) {
             app.save();
         }
     }
+    spawn_local(payment::pay_for_proofs(app.clone()));
     // Once all is well again, a read and a payment succeed at the first try.
     app.phone.last_round.notified().await;
     app.log_in();

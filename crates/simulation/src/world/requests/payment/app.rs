@@ -73,6 +73,32 @@ pub(crate) async fn must_pay(app: &App) {
     purchase.close("it has its receipt");
 }
 
+/// Returns once a new payment has succeeded at each host.
+pub(crate) async fn prove_handlers() {
+    let hosts = &world().records.payments.unproven_hosts;
+    hosts.replace(vec![SHARED_HOST, PER_USER_HOST]);
+    while !hosts.borrow().is_empty() {
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+/// An app's part in that.
+pub(crate) async fn pay_for_proofs(app: App) {
+    let hosts = &world().records.payments.unproven_hosts;
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        if hosts.borrow().is_empty() {
+            continue;
+        }
+        app.log_in();
+        let purchase = Purchase::new(&app, false, false);
+        purchase.clone().pursue(app.clone()).await;
+        if purchase.charge.borrow().as_ref().is_some_and(|charge| charge.response.status().is_success()) {
+            hosts.borrow_mut().retain(|&host| host != purchase.host);
+        }
+    }
+}
+
 impl Purchase {
     pub(super) fn new(app: &App, has_own_key: bool, prepares: bool) -> Rc<Self> {
         let mut purchases = world().records.payments.purchases.borrow_mut();

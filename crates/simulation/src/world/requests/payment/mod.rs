@@ -13,8 +13,8 @@ use bytes::Bytes;
 use larkwire::payment::Handle;
 use larkwire_ledger::Key;
 
-pub(crate) use self::app::resume_all;
-pub(super) use self::app::{buy, meddle, must_pay};
+pub(super) use self::app::{buy, meddle, must_pay, pay_for_proofs};
+pub(crate) use self::app::{prove_handlers, resume_all};
 pub(crate) use self::till::{Finding, export, look_up, settle};
 use crate::world::call::Answer;
 use crate::world::settings::PER_USER_HOST;
@@ -26,6 +26,8 @@ pub(super) struct Records {
     purchases: RefCell<Vec<Rc<Purchase>>>,
     attempts: till::Attempts,
     outbox: outbox::Records,
+    /// The hosts at which a payment is to succeed.
+    unproven_hosts: RefCell<Vec<&'static str>>,
 }
 
 /// One thing that a user means to pay for once, in however many calls.

@@ -143,7 +143,10 @@ pub(crate) async fn settle(headers: &HeaderMap) -> Response<Body> {
         }
         Some((ran, row)) => {
             let Call { subject, request, login, .. } = &*row.answer.call;
-            let payer = (request.uri().host() == Some(PER_USER_HOST)).then_some(login.user.as_bytes());
+            // A question about a finished payment has that payment's name for its key and its user.
+            let is_sample = field(headers, KEY.as_str()) == row.payment;
+            let user = if is_sample { row.payment.as_bytes() } else { login.user.as_bytes() };
+            let payer = (request.uri().host() == Some(PER_USER_HOST)).then_some(user);
             let named = headers.get("larkwire-user");
             check!(subject, named.map(HeaderValue::as_bytes) == payer, "the edge asks about it as {named:?}");
             let mut response = row.answer.response.clone().map(Body::from);
