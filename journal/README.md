@@ -181,6 +181,7 @@ They have a ★ in the tables below.
 | [one-ending-of-a-claim](one-ending-of-a-claim.md) | What ends a claim? |
 | [only-a-record-frees](only-a-record-frees.md) | Why does absence from an export free nothing? |
 | ★ [settling](settling.md) | How does a doubt settle with no operator? |
+| [evidence-for-voids](evidence-for-voids.md) | When may a void free a key, and when may a receipt leave? |
 | [checking-a-backend](checking-a-backend.md) | How is a backend tested against the settling contract? |
 | [freeing-by-attempt](freeing-by-attempt.md) | What in an export frees a key? |
 | [pins](pins.md) | Which user does a handle belong to? |

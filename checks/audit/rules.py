@@ -322,19 +322,7 @@ def replays(record: Record) -> Cases:
         return
     for sends in record.payments.values():
         if any(send.answered and send.order.phase == "load" for send in sends):
-            wrong = is_replayed(sends)
-            yield f"F1272: {wrong}" if wrong and outran_its_ledger(record, sends) else wrong
-
-
-def outran_its_ledger(record: Record, sends: list[Send]) -> bool:
-    """Its only answers came 2 s or more after its run, and it is in doubt since its edge was killed after that."""
-    runs = record.effects(sends[0].order.call)
-    answers = [send for send in sends if send.answered and send.order.phase == "load"]
-    if len(runs) != 1 or any(send.verdict or send.ended < runs[0]["at"] + 2 for send in answers):
-        return False
-    pids = {doubt["pid"] for doubt in record.facts["doubts"] if doubt["key"] == (runs[0]["key"] or "").strip('"')}
-    kills = record.faults("kill edge", "crash edge")
-    return any(kill["pid"] in pids and kill["start"] > runs[0]["at"] + 2 for kill in kills)
+            yield is_replayed(sends)
 
 
 def is_replayed(sends: list[Send]) -> str | None:

@@ -8,7 +8,7 @@ use larkwire::payment::Verdict::{
     Absent, Completed, Invalid, Replayed, Running, Taken, Unavailable, Unknown,
 };
 use larkwire_edge::Config;
-use larkwire_ledger::operator::Operator;
+use larkwire_ledger::operator::{Operator, Resolution};
 
 use crate::http2;
 use crate::payments::status_query;
@@ -260,6 +260,21 @@ async fn a_response_that_its_backend_keeps_is_given_although_the_ledger_stalls()
     let _lock = site.lock_ledger();
     call.respond(result(201, &attempt, "paid")).await;
     assert_eq!(first.await.unwrap().gist(), (201, None));
+}
+
+#[tokio::test]
+async fn a_request_whose_claim_an_operator_has_settled_gets_that_result() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let first = site.send(payment());
+    let call = backend.next().await;
+    // The edge seems to have given the claim up.
+    site.lock_ledger().execute_batch("UPDATE unsettled SET abandoned = TRUE; COMMIT").unwrap();
+    let mut operator = operator(&site).await;
+    let doubt = operator.list().await.unwrap().remove(0);
+    let receipt = larkwire_ledger::Response { status: 201, headers: Vec::new(), body: "paid".into() };
+    operator.resolve(&doubt, Resolution::Ran(receipt)).await.unwrap();
+    call.respond(PAID).await;
+    assert_eq!(first.await.unwrap().gist(), (201, Some(Replayed)));
 }
 
 #[tokio::test]

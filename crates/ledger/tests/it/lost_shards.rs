@@ -144,7 +144,7 @@ async fn an_operator_settles_the_doubts_of_the_shards_in_reach(store: fn() -> St
     assert_eq!(replays(&edge, &doubts).await, doubts.len());
 }
 
-/// A limit. The old stores hold the same bytes as if they had never been replaced.
+/// The old stores hold the same bytes as if they had never been replaced. So on such a route an edge passes no `Absent` on.
 #[tokio::test]
 async fn an_edge_that_reaches_only_replaced_stores_takes_a_key_that_has_passed_their_loss_for_absent() {
     let [first, second, third, fourth] = [(); 4].map(|()| Store::simulated());

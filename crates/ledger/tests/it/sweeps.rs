@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Belief, Deployment, Freed, Ledger, Reclaim, Standing, Status};
+use larkwire_ledger::{Belief, Deployment, Freed, Growth, Ledger, Reclaim, Standing, Status};
 use tokio::time::Instant;
 
 use crate::support::{Store, attempt, granted, init, listed, open, payment, until};
@@ -47,6 +47,22 @@ async fn every_left_claim_of_the_route_is_found_and_a_bar_holds_at_another_edge(
         assert_eq!(void.free().await, Ok(Freed::Unused));
     }
     assert_eq!(first.status(&attempt(&names[0])).await, Ok(Status::Absent));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_shard_has_the_bars_before_its_first_claim() {
+    let [first, second, replacement] = [(); 3].map(|()| Store::simulated());
+    init(&listed([&first])).await;
+    let edge = open(&listed([&first])).await;
+    edge.bar_voids("/pay/").await;
+    edge.close().await.unwrap();
+    let both = listed([&first, &second]);
+    Growth::open(&both).await.unwrap().join(None).await.unwrap();
+    Growth::open_joined(&both).await.unwrap().spread().await.unwrap();
+
+    let without_the_first = listed([&replacement, &second]);
+    Growth::open(&without_the_first).await.unwrap().join([0]).await.unwrap();
+    assert_eq!(Operator::open(&without_the_first).await.unwrap().barred_routes().await, Ok(1));
 }
 
 #[tokio::test(start_paused = true)]

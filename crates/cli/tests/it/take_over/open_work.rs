@@ -34,7 +34,7 @@ async fn edge_with_an_unstored_response() -> (Site, Process, rusqlite::Connectio
     let call = begin_payment(&site).await;
     let stall = stall_ledger(&site);
     site.backend.release.cancel();
-    assert_eq!(call.await.unwrap(), Some(200));
+    assert_eq!(call.await.unwrap(), Some(409));
     (site, edge, stall)
 }
 
