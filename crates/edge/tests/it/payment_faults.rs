@@ -2,7 +2,7 @@
 
 use http_body::Frame;
 use larkwire::payment::Stamp;
-use larkwire::payment::Verdict::{Absent, Replayed, Unavailable, Unknown};
+use larkwire::payment::Verdict::{Absent, Replayed, Running, Unavailable, Unknown};
 use larkwire_edge::{Config, Edge};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
