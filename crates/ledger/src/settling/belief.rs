@@ -57,14 +57,14 @@ impl Inquiry {
         let Some(forward) = self.forward else {
             return Ok(if is_allowed { Belief::Void(Void(self)) } else { Belief::Unproven });
         };
-        if !is_allowed && Subject::Handler(forward.handler).read(self.driver(), era).await?.is_none() {
+        if !is_allowed && Subject::handler(&forward).read(self.driver(), era).await?.is_none() {
             return Ok(Belief::Unproven);
         }
         if deployment == forward.deployment || !Safeguard::SameService.holds() {
             return Ok(Belief::Void(Void(self)));
         }
         // An edge may die before its own backends have given a result.
-        for subject in [Subject::Deployment(forward.deployment), Subject::host_of(self)] {
+        for subject in Subject::service(self, &forward) {
             if let Some(note) = subject.read(self.driver(), era).await? {
                 return Ok(Belief::IfShared(Sample { inquiry: self, note }));
             }

@@ -14,9 +14,9 @@ use super::handler::short_hash;
 use super::{Inquiry, era};
 use crate::driver::{Driver, IfLate};
 use crate::key::KeyId;
-use crate::record::{self, Record};
+use crate::record::{self, Forward, Record};
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
-use crate::{AttemptId, Deployment, Error, PaymentId, random};
+use crate::{AttemptId, Error, PaymentId, random};
 
 /// Clients choose the paths, so a process takes up only so many new subjects in each period.
 const MOST_NEW: usize = 256;
@@ -39,12 +39,7 @@ impl Record for Note {}
 
 /// What a note is filed under.
 #[derive(Clone, Copy)]
-pub(super) enum Subject {
-    Handler(u64),
-    Deployment(Deployment),
-    /// Every handler of one route at one host.
-    Host(u64),
-}
+pub(super) struct Subject(u64);
 
 /// The notes that this process has written, by the first half of their addresses.
 #[derive(Default)]
@@ -66,13 +61,12 @@ impl Inquiry {
         let Some(forward) = self.forward else { return };
         let Ok(layout) = self.ledger.shards.layout() else { return };
         let note = Note { payment: self.question.payment(), attempt: self.question.attempt() };
-        let host = Subject::host_of(self);
+        let [here, anywhere] = Subject::service(self, &forward);
         let now = Instant::now();
         for (shard, driver) in self.ledger.shards.drivers.iter().enumerate() {
             let Some(view) = layout.view(shard) else { continue };
             let life = Duration::from_millis(view.retention.cast_unsigned()) / RENEWALS;
-            for subject in [Subject::Deployment(forward.deployment), Subject::Handler(forward.handler), host]
-            {
+            for subject in [here, anywhere, Subject::handler(&forward)] {
                 let prefix = subject.prefix(era(layout.charter(), shard, &view));
                 if driver.reach().is_some() && self.ledger.proofs.lock().take_due(prefix, shard, now, life) {
                     // Each note has an address of its own, since PostgreSQL fails a batch that races another to one row.
@@ -85,13 +79,19 @@ impl Inquiry {
 }
 
 impl Subject {
-    pub(super) fn host_of(inquiry: &Inquiry) -> Self {
-        Self::Host(short_hash("host", [&inquiry.route, inquiry.question.key().host()].map(str::as_bytes)))
+    pub(super) fn handler(forward: &Forward) -> Self {
+        Self(forward.handler)
+    }
+
+    /// The claim's route and host, from the narrowest: at the backends that it went to, and at any.
+    pub(super) fn service(inquiry: &Inquiry, forward: &Forward) -> [Self; 2] {
+        let [route, host] = [&inquiry.route, inquiry.question.key().host()].map(str::as_bytes);
+        [&forward.deployment.0.to_be_bytes()[..], &[]]
+            .map(|backends| Self(short_hash("service", [route, host, backends])))
     }
 
     fn prefix(self, era: i64) -> u64 {
-        let (Self::Handler(name) | Self::Deployment(Deployment(name)) | Self::Host(name)) = self;
-        short_hash("proof", [&era.to_be_bytes()[..], &name.to_be_bytes()])
+        short_hash("proof", [&era.to_be_bytes()[..], &self.0.to_be_bytes()])
     }
 
     fn addresses(self, era: i64) -> RangeInclusive<KeyId> {
