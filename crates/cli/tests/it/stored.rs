@@ -216,9 +216,6 @@ impl Site {
         self.kill_at_ever_later_moments(migrate).await;
         let said = self.ledger(migrate).await;
         assert_eq!(said.contains("without a trace"), self.release.is_of_format_1(), "{said}");
-        if self.release.settles() {
-            self.ledger(&["voids", "--allow", SETTLING]).await;
-        }
         let edge = self.start_edge(&payments).await;
         let client = Client::builder()
             .edge(edge.address())
@@ -228,7 +225,7 @@ impl Site {
             .build()
             .unwrap();
 
-        // The edge settles the others by itself.
+        // The edge asks the backend about the others.
         let doubts = self.ledger(&["list", "--json"]).await;
         assert_eq!(
             doubts.lines().filter(|doubt| !doubt.contains(SETTLING)).count(),
@@ -259,13 +256,14 @@ impl Site {
             "declined" => (Answer::replay(402, &first_receipt), 0),
             "large" => (Answer::failure(410), 0),
             "imported" => (Answer::failure(410), 0),
-            "doubt" => {
+            // The backend voids that attempt, but may have pruned its row long since.
+            "doubt" | "void" => {
                 assert_eq!(answer, Answer::failure(502), "{payment:?}");
                 self.free(&payment.key).await;
                 assert_eq!(retry(client, payment, &tokens.payer).await, Answer::new_receipt(), "{payment:?}");
                 (Answer::replay(201, "new receipt"), 1)
             }
-            "refused" | "freed" | "void" => {
+            "refused" | "freed" => {
                 assert_eq!(answer, Answer::new_receipt(), "{payment:?}");
                 (Answer::replay(201, "new receipt"), 1)
             }
@@ -335,9 +333,8 @@ impl Site {
             );
         }
         if self.release.settles() {
-            // No void is believed of a claim that is older than the retention.
             settings = format!(
-                "key_retention = '3650d'\npurge_list = {}\n{settings}\n\
+                "purge_list = {}\n{settings}\n\
                  [[route]]\nhost = '{SETTLING}'\nsettle_path = '/settle'\n\
                  [[route]]\nhost = '{SETTLING}'\npath = '/pay/unnamed'\nsettle_path = '/settle'\n",
                 json!(self.release.file("purges.txt"))
