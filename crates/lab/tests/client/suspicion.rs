@@ -1,5 +1,8 @@
 //! An edge that the client takes for dead, and that turns out to be alive.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -50,6 +53,36 @@ async fn a_request_at_a_draining_edge_outlasts_a_silence_whether_or_not_its_resp
             pass(300).await;
             during_a_drain(&world, &phone, enter_tunnel(&phone, 900, tunnel_ms)).await;
             assert_eq!(caught.await.unwrap().unwrap(), "abcdef", "{edges}, {wait_ms}, {tunnel_ms}");
+        }
+    }
+}
+
+/// The backend hands each poll its next message, so the one that a repeat displaces is lost.
+#[tokio::test(start_paused = true)]
+async fn a_tunnel_repeats_no_long_poll_on_a_link_that_takes_no_more_requests() {
+    for (edges, tunnel_ms) in [(1, 1000), (1, 4000), (2, 1000), (2, 4000)] {
+        for drains in [false, true] {
+            let polls = Arc::new(AtomicUsize::new(0));
+            let counted = polls.clone();
+            let world = World::new(edges, move |_, _| {
+                counted.fetch_add(1, Relaxed);
+                async {
+                    pass(8000).await;
+                    Response::new("a message".into())
+                }
+            });
+            let phone = world.connected_phone().await;
+            let poll = phone.fetch(get());
+            pass(300).await;
+            let tunnel = enter_tunnel(&phone, 900, tunnel_ms);
+            if drains {
+                during_a_drain(&world, &phone, tunnel).await;
+            } else {
+                phone.client.forget_peer(&phone.client.peer(&get()).await.unwrap());
+                tunnel.await;
+            }
+            assert_eq!(poll.await.unwrap().unwrap(), "a message");
+            assert_eq!(polls.load(Relaxed), 1, "{edges}, {tunnel_ms}, {drains}");
         }
     }
 }

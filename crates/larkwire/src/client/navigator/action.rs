@@ -69,6 +69,8 @@ pub(in crate::client) enum Action {
         link: LinkId,
         is_rescue: bool,
     },
+    /// Ping a link that is not silent, over TCP too.
+    AskForProof(LinkId),
     /// Send no new request on it.
     Retire(LinkId),
     /// The same, and have those that can safely be sent again try elsewhere too. All stay open, as the edge may live.

@@ -149,6 +149,13 @@ impl Lane {
         Some(Parting::new(board, self.link()?, Cause::Choice))
     }
 
+    /// Takes a link that has been found for the requests of one that failed, unless it has one or is looking for one.
+    pub(super) fn offer(&mut self, board: &mut Board, link: LinkId) {
+        if matches!(self.phase, Phase::Resting) {
+            self.adopt(board, link, true);
+        }
+    }
+
     /// Gives the link that it has left, if any.
     pub(super) fn advance(&mut self, board: &mut Board, way: Way) -> Option<Parting> {
         self.farewell.take_if(|farewell| farewell.advance(board).is_break());

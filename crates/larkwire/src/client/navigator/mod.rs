@@ -191,10 +191,10 @@ impl Navigator {
         if let Some(detour) = &mut self.detour {
             self.parting.extend(detour.lane.advance(&mut self.board, Way::Detour));
         }
-        let main = self.main.link();
-        self.parting.retain_mut(|parting| parting.advance(&mut self.board, main).is_continue());
+        self.parting.retain_mut(|parting| parting.advance(&mut self.board, &mut self.main).is_continue());
 
-        let mut held = Vec::from_iter(self.parting.iter().map(|parting| parting.link));
+        let mut held = Vec::new();
+        self.parting.iter().for_each(|parting| parting.list_links(&mut held));
         self.main.list_links(&mut held);
         if let Some(detour) = &self.detour {
             detour.lane.list_links(&mut held);

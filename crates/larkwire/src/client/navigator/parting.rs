@@ -1,7 +1,8 @@
 //! Watches a link that takes no new requests, until its last one ends.
 //!
-//! There is no reason to be patient with it: at its first silence, the requests that can be repeated try elsewhere too.
-//! The rest wait through any tunnel, and fail only once the device has been in reach of an edge for a while.
+//! A silence is judged as on the main link, since a tunnel is no reason to send a request twice. Once the link is shown to
+//! have failed, the requests that can be repeated try elsewhere too. The rest wait through any tunnel, and fail only once
+//! the device has been in reach of an edge for a while.
 
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
@@ -9,7 +10,8 @@ use std::time::{Duration, Instant};
 
 use super::action::{Action, LinkId, Transport};
 use super::board::Board;
-use super::suspicion::PING_INTERVAL;
+use super::lane::Lane;
+use super::suspicion::{PING_INTERVAL, Standby, Suspicion};
 use crate::connection::LastId;
 
 /// The device is offline once nothing has answered for this long, and for longer than the link's stalls.
@@ -40,6 +42,11 @@ pub(super) enum Cause {
 
 pub(super) struct Parting {
     pub(super) link: LinkId,
+    /// A silence that may be a tunnel's.
+    suspicion: Option<Box<Suspicion>>,
+    /// When the main link was pinged, because this one, over TCP, had an answer overdue.
+    main_pinged_at: Option<Instant>,
+    /// A silence during which another link has answered.
     silence: Option<Silence>,
     /// It was left for a silence that has not ended, and nothing is yet known of its edge.
     may_be_cut: bool,
@@ -47,8 +54,6 @@ pub(super) struct Parting {
 
 struct Silence {
     began: Instant,
-    /// Another edge has answered while this one did not.
-    has_failed: bool,
     is_rebound: bool,
     round: Round,
     /// In how many rounds other edges have answered, since this one last did.
@@ -73,20 +78,33 @@ impl Parting {
         let has_failed = cause == Cause::Silence;
         Self {
             link,
-            silence: has_failed.then(|| Silence::new(board, link, true)),
+            suspicion: None,
+            main_pinged_at: None,
+            silence: has_failed.then(|| Silence::new(board, link)),
             may_be_cut: has_failed && board.transport(link) == Transport::Quic,
         }
     }
 
     pub(super) fn awaits_echoes(&self) -> bool {
-        self.silence.is_some()
+        self.suspicion.is_some() || self.silence.is_some()
+    }
+
+    pub(super) fn list_links(&self, held: &mut Vec<LinkId>) {
+        held.push(self.link);
+        if let Some(suspicion) = &self.suspicion {
+            suspicion.list_links(held);
+        }
     }
 
     /// Whether its requests wait, and neither it nor any probe has answered for a while.
     pub(super) fn is_offline(&self, board: &Board) -> bool {
-        let Some(silence) = &self.silence else { return false };
-        let quiet_since = board.heard_at.map_or(silence.began, |heard_at| heard_at.max(silence.began));
-        board.now >= quiet_since + OFFLINE_AFTER
+        self.offline_at(board).is_some_and(|time| board.now >= time)
+    }
+
+    fn offline_at(&self, board: &Board) -> Option<Instant> {
+        let began =
+            self.silence.as_ref().map(|it| it.began).or(self.suspicion.as_ref().map(|it| it.began()))?;
+        Some(board.heard_at.map_or(began, |heard_at| heard_at.max(began)) + OFFLINE_AFTER)
     }
 
     /// The link's edge has answered another socket.
@@ -96,8 +114,8 @@ impl Parting {
         }
     }
 
-    /// `main` is the link that takes new requests.
-    pub(super) fn advance(&mut self, board: &mut Board, main: Option<LinkId>) -> ControlFlow<()> {
+    /// `main` is the lane that takes new requests.
+    pub(super) fn advance(&mut self, board: &mut Board, main: &mut Lane) -> ControlFlow<()> {
         let link = self.link;
         let vitals = board.vitals(link);
         if vitals.open_requests == 0 || vitals.is_closed {
@@ -109,9 +127,12 @@ impl Parting {
             self.may_be_cut = false;
             board.act(Action::SetDead(link, false));
         }
-        if self.silence.is_none() && vitals.hearing.silent_at().is_some_and(|time| board.is_due(time)) {
+        if self.silence.is_none()
+            && let Some(successor) = self.suspect(board, main.link())
+        {
             board.abandon(link);
-            self.silence = Some(Silence::new(board, link, false));
+            main.offer(board, successor);
+            self.silence = Some(Silence::new(board, link));
         }
         let Some(silence) = &mut self.silence else { return ControlFlow::Continue(()) };
         let own = board.target(link).address;
@@ -127,11 +148,47 @@ impl Parting {
         }
         // An edge that has just woken answers the probes in its backlog along with the link, so this waits for a round's end.
         let is_edge_alive = silence.round.own_answers && vitals.hearing.is_silent(board.now);
-        let flow = silence.next_round(board, link, main);
+        let flow = silence.next_round(board, link, main.link());
         if is_edge_alive {
             self.on_edge_alive(board);
         }
         flow
+    }
+
+    /// Gives a link that has answered, once this one is shown to have failed.
+    fn suspect(&mut self, board: &mut Board, main: Option<LinkId>) -> Option<LinkId> {
+        if main.is_some_and(|main| self.is_outrun_by(board, main)) {
+            self.suspicion = None;
+            return main;
+        }
+        self.suspicion.take_if(|suspicion| suspicion.is_over(board));
+        if self.suspicion.is_none()
+            && board.vitals(self.link).hearing.silent_at().is_some_and(|time| board.is_due(time))
+        {
+            self.suspicion = Some(Box::new(Suspicion::new(board, self.link, &mut Standby::default())));
+        }
+        let is_offline = self.is_offline(board);
+        let successor = self.suspicion.as_mut()?.advance(board, is_offline)?;
+        self.suspicion = None;
+        Some(successor)
+    }
+
+    /// Whether the main link has answered a ping at once while this one stays silent, which rules a tunnel out. Over TCP a
+    /// suspicion would take another second to show that.
+    fn is_outrun_by(&mut self, board: &mut Board, main: LinkId) -> bool {
+        let own = board.vitals(self.link).hearing;
+        if own.transport != Transport::Tcp || !own.unanswered_at().is_some_and(|time| board.is_due(time)) {
+            self.main_pinged_at = None;
+            return false;
+        }
+        let Some(pinged_at) = self.main_pinged_at else {
+            board.act(Action::AskForProof(main));
+            self.main_pinged_at = Some(board.now);
+            return false;
+        };
+        let other = board.vitals(main).hearing;
+        let is_prompt = pinged_at < other.answered_at && other.answered_at <= pinged_at + 2 * other.rtt;
+        is_prompt && own.is_silent(board.now)
     }
 }
 
@@ -147,7 +204,7 @@ pub(super) fn on_closed_port(board: &mut Board, edge: SocketAddr) {
 }
 
 impl Silence {
-    fn new(board: &Board, link: LinkId, has_failed: bool) -> Self {
+    fn new(board: &Board, link: LinkId) -> Self {
         let now = board.now;
         let hearing = board.vitals(link).hearing;
         let silent_for = hearing.silent_for(now);
@@ -155,12 +212,11 @@ impl Silence {
         let in_reach_since = if follows_a_tunnel { now } else { now - silent_for };
         Self {
             began: now,
-            has_failed,
             is_rebound: false,
             round: Round { began: now, ends: now, own_answers: false, others_answer: false },
             rounds_alone: 0,
             witness: 0,
-            in_reach: has_failed.then_some((in_reach_since, now)),
+            in_reach: Some((in_reach_since, now)),
             excused_until: if hearing.transport == Transport::Tcp && follows_a_tunnel {
                 now + silent_for
             } else {
@@ -178,9 +234,7 @@ impl Silence {
         // Where UDP is blocked no probe is answered, and a TCP link that works has to speak for the network.
         let main_answers = main.map(|main| board.vitals(main).hearing).is_some_and(|main| {
             main.answered_at > self.round.began
-                || (self.has_failed
-                    && (main.transport == Transport::Tcp || !is_quic)
-                    && !main.is_unanswered(now))
+                || ((main.transport == Transport::Tcp || !is_quic) && !main.is_unanswered(now))
         });
         let others_answer = (self.round.others_answer || main_answers) && now >= self.excused_until;
         // A TCP connection cannot follow a new address, so a live edge would not save it.

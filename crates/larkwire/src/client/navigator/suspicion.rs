@@ -136,6 +136,10 @@ impl Suspicion {
         Self { link, began: now, burst: Burst::new(now, Duration::ZERO), search, other }
     }
 
+    pub(super) fn began(&self) -> Instant {
+        self.began
+    }
+
     /// Whether the link has been heard.
     pub(super) fn is_over(&self, board: &Board) -> bool {
         let hearing = board.vitals(self.link).hearing;

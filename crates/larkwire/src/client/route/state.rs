@@ -187,6 +187,7 @@ impl Shared {
                     state.jobs.push(Job::Ask { id, link: links[&id].clone(), question })
                 }
                 Action::Ping(link) => links[&link].ping(),
+                Action::AskForProof(link) => links[&link].ask_for_proof(),
                 Action::Rebind(link, last_id) => links[&link].rebind(last_id),
                 Action::Retire(link) => links[&link].retire(),
                 Action::Abandon(link) => links[&link].abandon(),

@@ -247,7 +247,7 @@ impl Fleet {
                 let answer = (!is_lost).then(|| self.directory.excerpt(question, None, &mut self.random));
                 (if is_lost { 5 * SECOND } else { 300 * MS }, Happening::Told(Event::Answered(link, answer)))
             }
-            Action::Ping(link) => return self.ping(index, link),
+            Action::Ping(link) | Action::AskForProof(link) => return self.ping(index, link),
             Action::Moved { link, .. } => return self.on_move(index, link),
             Action::Release(link) => {
                 self.phones[index].links.remove(&link);
