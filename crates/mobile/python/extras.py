@@ -8,6 +8,7 @@ import inspect
 import io
 import itertools
 import os
+import stat
 import threading
 import weakref
 from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
@@ -172,7 +173,20 @@ def _can_rewind(file: io.IOBase) -> bool:
         return False
 
 
+def _version(source: Any) -> tuple[int, int] | None:
+    """The size and the time of the regular file that `source` reads from, if there is one."""
+    try:
+        status = os.fstat(source.fileno())
+    except (AttributeError, OSError, ValueError):
+        return None
+    return (status.st_size, status.st_mtime_ns) if stat.S_ISREG(status.st_mode) else None
+
+
 async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
+    if _version(pieces) and isinstance(getattr(pieces, "file", pieces), io.BufferedRandom):
+        # What the app has just written must not pass for a change.
+        pieces.flush()
+    version = _version(pieces)
     if isinstance(pieces, io.RawIOBase | io.BufferedIOBase):
         if id(pieces) in _spent_files:
             raise ValueError("an earlier upload has read from this file, which cannot be rewound")
@@ -190,6 +204,9 @@ async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
     else:
         for piece in pieces:
             yield piece
+    # A file that is truncated just ends.
+    if version and _version(pieces) not in (version, None):
+        raise OSError("the file has changed during its upload")
 
 
 async def _each_record(records: Any) -> AsyncIterator[Any]:

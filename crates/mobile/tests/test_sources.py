@@ -7,6 +7,7 @@ import http.client
 import io
 import os
 import socket
+import tempfile
 import threading
 import unittest
 import uuid
@@ -115,6 +116,21 @@ class Sources(unittest.IsolatedAsyncioTestCase):
     async def test_a_stated_length_shows_a_swallowed_failure(self):
         with self.assertRaises(RequestError):
             await self.upload(swallowing_its_failure(), headers=[Header(name="content-length", value="8")])
+
+    async def test_a_file_that_is_truncated_meanwhile_is_not_sent_as_whole(self):
+        class Photo(io.FileIO):
+            def read(self, size):
+                data = super().read(size)
+                os.truncate(self.name, 300_000)
+                return data
+
+        with tempfile.NamedTemporaryFile() as file:
+            file.write(bytes(1 << 20))
+            file.seek(0)
+            self.assertEqual(await self.upload(file), 1 << 20)
+            call = self.client.upload(self.post("upload"))
+            with Photo(file.name) as photo, self.assertRaisesRegex(OSError, "has changed"):
+                await call.write_all(photo)
 
     async def test_limit_a_swallowed_failure_with_no_length_ends_as_a_whole_source_does(self):
         def whole():

@@ -12,7 +12,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
 use parking_lot::Mutex;
-use rustc_hash::FxHasher;
+use rustc_hash::{FxHashMap, FxHasher};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::{Error, ErrorKind, Outcome};
@@ -46,8 +46,8 @@ struct Shared {
 
 /// A file's time of modification may be coarse, or be set back.
 struct Seen {
-    /// Of each piece that has been read.
-    hashes: Vec<u64>,
+    /// Of each piece that has been read, by its offset.
+    hashes: FxHashMap<u64, u64>,
     /// Its [`touched`] when all of those were last known to hold, if that shows anything.
     touched: Option<(i64, i64)>,
 }
@@ -82,7 +82,7 @@ pub(crate) fn open(path: &Path) -> io::Result<Content> {
         length: metadata.len(),
         modified: metadata.modified().ok(),
         seen: Mutex::new(Seen {
-            hashes: Vec::new(),
+            hashes: FxHashMap::default(),
             touched: if is_fresh { None } else { touched(&metadata) },
         }),
     };
@@ -94,6 +94,10 @@ pub(crate) fn open(path: &Path) -> io::Result<Content> {
         return Err(irregular());
     }
     shared.compare(&shared.file.metadata()?)?;
+    // A write through a memory mapping may have crossed the first reading.
+    if bytes.len() as u64 == shared.length && shared.read_same_piece(0, &mut shared.seen.lock())? != bytes {
+        return Err(changed());
+    }
     Ok(Content::Short(bytes.into()))
 }
 
@@ -118,9 +122,17 @@ impl Shared {
         if now.len() == self.length && now.modified().ok() == self.modified { Ok(()) } else { Err(changed()) }
     }
 
+    /// A write through a memory mapping may change none of a file's times. So each piece is also read beside its twin in
+    /// the other half. That reads it once before the middle of the body and once after, so the body is the file as it
+    /// was at that moment. A second pass at the end would show the same, but would stall a long upload.
     fn read_piece(&self, offset: u64) -> io::Result<Bytes> {
         let mut seen = self.seen.lock();
         let piece = self.read_same_piece(offset, &mut seen)?;
+        let half = self.length.div_ceil(2 * PIECE_BYTES) * PIECE_BYTES;
+        let twin = if offset < half { offset + half } else { offset - half };
+        if twin < self.length {
+            self.read_same_piece(twin, &mut seen)?;
+        }
         if offset + piece.len() as u64 == self.length {
             self.confirm(&mut seen)?;
         }
@@ -136,10 +148,8 @@ impl Shared {
         read?;
         let mut hasher = FxHasher::default();
         hasher.write(&piece);
-        match seen.hashes.get((offset / PIECE_BYTES) as usize) {
-            Some(&first) if first != hasher.finish() => return Err(changed()),
-            Some(_) => {}
-            None => seen.hashes.push(hasher.finish()),
+        if *seen.hashes.entry(offset).or_insert(hasher.finish()) != hasher.finish() {
+            return Err(changed());
         }
         Ok(piece)
     }
@@ -212,5 +222,44 @@ impl<F: Fn(u64) + Unpin> http_body::Body for Reader<F> {
 
     fn size_hint(&self) -> SizeHint {
         SizeHint::with_exact(self.snapshot.length() - self.offset)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    /// As a write through a memory mapping does, it leaves the times as the snapshot has seen them.
+    fn change_unseen(shared: &Shared, byte: u8) {
+        let mut file = File::options().write(true).open(&shared.path).unwrap();
+        file.write_all(&vec![byte; shared.length as usize]).unwrap();
+        file.set_modified(shared.modified.unwrap()).unwrap();
+        shared.seen.lock().touched = touched(&file.metadata().unwrap());
+    }
+
+    #[test]
+    fn a_change_that_moves_no_time_never_gives_a_mix_of_two_versions() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("track.db");
+        for pieces in 2..=5 {
+            for changed_at in 0..=pieces {
+                std::fs::write(&path, vec![b'a'; (pieces * PIECE_BYTES - 7) as usize]).unwrap();
+                let Content::Long(Snapshot(shared)) = open(&path).unwrap() else { panic!("it is long") };
+                let read = (0..pieces).map(|piece| {
+                    if piece == changed_at {
+                        change_unseen(&shared, b'b');
+                    }
+                    shared.read_piece(piece * PIECE_BYTES)
+                });
+                let is_one_version = changed_at == 0 || changed_at == pieces;
+                assert_eq!(
+                    read.collect::<io::Result<Vec<_>>>().is_ok(),
+                    is_one_version,
+                    "{changed_at} of {pieces}"
+                );
+            }
+        }
     }
 }
