@@ -51,7 +51,11 @@ enum Ending {
     Finish,
     /// Its response has broken off.
     Reset { code: Code, awaits_upload_until: Option<Instant> },
-    /// The same, once the client has the head and may be reading it.
+    /// The same, once the client has the head. It may have stalled before reading it, so it is pinged `at` this time.
+    PingAt { code: Code, at: Instant },
+    /// It has yet to show that it has run since then.
+    Pinged { code: Code, at: Instant },
+    /// It has, and may be reading the head now.
     ResetAt { code: Code, at: Instant },
 }
 
@@ -97,9 +101,9 @@ impl Connection {
 
     pub(super) fn last_words_due(&self) -> Option<Instant> {
         let due = |word: &LastWord| match word.ending {
-            Ending::Finish => None,
+            Ending::Finish | Ending::Pinged { .. } => None,
             Ending::Reset { awaits_upload_until, .. } => awaits_upload_until,
-            Ending::ResetAt { at, .. } => Some(at),
+            Ending::PingAt { at, .. } | Ending::ResetAt { at, .. } => Some(at),
         };
         let is_last_wait = self.is_closing() && !self.has_untold_writes();
         let close = if is_last_wait { self.answers_read_by() } else { None };
@@ -162,7 +166,20 @@ impl Connection {
             Ending::Reset { code, awaits_upload_until } => {
                 awaits_upload_until.take_if(|until| *until <= now || !self.is_uploading(id));
                 if has_arrived && awaits_upload_until.is_none() {
-                    word.ending = Ending::ResetAt { code: *code, at: now + READING_TIME };
+                    word.ending = Ending::PingAt { code: *code, at: now + READING_TIME / 2 };
+                }
+                false
+            }
+            Ending::PingAt { code, at } => {
+                if *at <= now {
+                    self.quic.ping();
+                    word.ending = Ending::Pinged { code: *code, at: now };
+                }
+                false
+            }
+            Ending::Pinged { code, at } => {
+                if self.quic.answered_at() > *at {
+                    word.ending = Ending::ResetAt { code: *code, at: now + READING_TIME / 2 };
                 }
                 false
             }

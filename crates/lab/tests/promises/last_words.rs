@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use larkwire_h3::{Config, Connection, Event, LAST_WORD_TIME, Recv, StreamId, Timeouts};
-use larkwire_lab::link::{LinkSpec, Outage};
+use larkwire_lab::link::{Direction, LinkSpec, Outage};
 use larkwire_lab::sim::Pair;
 
 use crate::harness::*;
@@ -107,6 +107,39 @@ fn a_client_has_time_to_read_a_head_that_it_has_acknowledged() {
         run(&mut pair, 600 * MILLISECOND);
         assert!(heard(&mut pair) == ["failed"] || is_closed(pair.client()), "{name} did not come");
     }
+}
+
+/// A process that stalls answers nothing, and may not have read the head that it has just acknowledged.
+#[test]
+fn a_reset_waits_for_a_client_that_stalls_after_its_acknowledgement() {
+    let (mut pair, id) = with_a_write(LinkSpec::clean(), Config::client());
+    begin_response(&mut pair, id, 1);
+    pair.server().unwrap().cancel(id);
+    while heard(&mut pair).is_empty() {
+        run(&mut pair, MILLISECOND);
+    }
+    run(&mut pair, 100 * MILLISECOND);
+    pair.saboteur = Some(Box::new(|direction, _| direction == Direction::Up));
+    run(&mut pair, 3 * SECOND);
+    assert_eq!(heard(&mut pair), [""; 0]);
+    pair.saboteur = None;
+    run(&mut pair, 10 * SECOND);
+    assert_eq!(heard(&mut pair), ["failed"]);
+}
+
+#[test]
+fn a_servers_close_acknowledges_the_upload_that_it_has_read() {
+    let mut pair: Pair = connect();
+    run(&mut pair, SECOND);
+    pair.saboteur = Some(Box::new(|direction, quic| direction == Direction::Down && !quic.is_closed()));
+    let id = send(&mut pair, &request("POST", &[]), true);
+    run(&mut pair, SECOND);
+    assert!(pair.client().unwrap().quic().is_delivering(id));
+    close(&mut pair);
+    while !pair.client().unwrap().quic().is_closed() {
+        run(&mut pair, MILLISECOND);
+    }
+    assert!(!pair.client().unwrap().quic().is_delivering(id));
 }
 
 #[test]

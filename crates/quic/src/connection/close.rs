@@ -221,9 +221,10 @@ impl Quic {
     }
 
     /// A client that closes as soon as it has its response still acknowledges it, or its server would count that as lost.
+    /// A server does the same for an upload that it has answered.
     fn last_ack(&self, closing: &Closing, room: usize) -> Vec<u8> {
         let mut frames = Vec::new();
-        if self.side.is_client() && closing.is_application {
+        if closing.is_application {
             self.path.received.write(self.now, room / 2, &mut frames);
         }
         frames

@@ -23,7 +23,7 @@ use larkwire_runtime::rewritten::Rewritten;
 use larkwire_runtime::{Body, BoxError, semantics};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tower_service::Service;
 
 use super::connection::{ResponseBody, TcpConnection};
@@ -45,6 +45,14 @@ const FATAL_ALERT: [u8; 7] = [21, 3, 3, 0, 2, 2, 80];
 
 /// The two directions of a connection that has switched protocols.
 type Tunnel<B> = (ResponseBody<B>, mpsc::Sender<Bytes>);
+
+/// How long a client's direction of a tunnel may stall, once the service's has ended.
+struct Patience {
+    /// While the service still takes what comes.
+    while_wanted: Duration,
+    /// After that, so that the close is no reset.
+    linger: Duration,
+}
 
 /// A request's body, which tells when all of it has been read.
 struct Upload {
@@ -113,7 +121,9 @@ where
     let parts = connection.into_parts();
     // The tunnel reads on by itself, where lingering would take its bytes.
     linger.set(None);
-    carry(tunnel, parts.read_buf, parts.io.into_inner(), client.config.handshake_limit).await
+    let patience =
+        Patience { while_wanted: client.limits.stall.get(), linger: client.config.handshake_limit };
+    carry(tunnel, parts.read_buf, parts.io.into_inner(), patience).await
 }
 
 /// Answers the connection's request of this `number`, counted from 1.
@@ -207,19 +217,19 @@ fn names_upgrade(connection: &HeaderValue) -> bool {
 }
 
 /// Carries bytes both ways. `early` came with the request.
-///
-/// Once the service's side has ended, the client's may go on until the service has taken nothing for `linger`.
 async fn carry<B>(
     (outgoing, incoming): Tunnel<B>,
     early: Bytes,
     stream: impl AsyncRead + AsyncWrite,
-    linger: Duration,
+    patience: Patience,
 ) -> Result<(), BoxError>
 where
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
 {
     let (mut reader, mut writer) = tokio::io::split(stream);
     let moved = &Cell::new(false);
+    // It must not keep the service from seeing the end.
+    let wanted = incoming.downgrade();
     let mut read = pin!(async move {
         let mut data = BytesMut::from(early);
         loop {
@@ -245,6 +255,41 @@ where
         written = &mut write => written,
         () = &mut read => return write.await,
     };
-    while timeout(linger, &mut read).await.is_err() && moved.take() {}
+    let while_wanted = async {
+        let Some(incoming) = wanted.upgrade().filter(|_| written.is_ok()) else { return false };
+        loop {
+            tokio::select! {
+                () = &mut read => return true,
+                () = incoming.closed() => return false,
+                () = sleep(patience.while_wanted) => if !moved.take() { return false },
+            }
+        }
+    };
+    let has_ended = while_wanted.await;
+    while !has_ended && timeout(patience.linger, &mut read).await.is_err() && moved.take() {}
     written
+}
+
+#[cfg(test)]
+mod tests {
+    use http_body_util::Full;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_half_closed_tunnel_stays_while_its_service_wants_what_the_client_sends() {
+        let (mut client, stream) = tokio::io::duplex(100);
+        let (incoming, mut service) = mpsc::channel(1);
+        let patience = Patience { while_wanted: Duration::from_secs(300), linger: Duration::from_secs(10) };
+        let began = tokio::time::Instant::now();
+        let tunnel: Tunnel<Body> = (Either::Right(Full::from("last")), incoming);
+        let ends = async {
+            sleep(Duration::from_secs(50)).await;
+            client.write_all(b"bye").await.unwrap();
+            assert_eq!(service.recv().await.unwrap(), "bye");
+            service.close();
+        };
+        tokio::join!(carry(tunnel, Bytes::new(), stream, patience), ends).0.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(100), "it outlived its service");
+    }
 }
