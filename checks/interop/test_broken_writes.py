@@ -53,8 +53,10 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["content-length"]))
         self.server.runs[self.path] += 1
-        if int(self.path.rpartition("/")[2]) % 3:
-            self.wfile.write(b'HTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n9\r\n{"order":\r\n')
+        # The edge holds an ordinary success until its end, but passes an event stream's head on.
+        if kind := [b"", b"application/json", b"text/event-stream"][int(self.path.rpartition("/")[2]) % 3]:
+            head = b"HTTP/1.1 200 OK\r\ncontent-type: %b\r\ntransfer-encoding: chunked\r\n\r\n" % kind
+            self.wfile.write(head + b'9\r\n{"order":\r\n')
 
     def do_PUT(self) -> None:
         self.server.verdict = json.loads(self.rfile.read(int(self.headers["content-length"])))
@@ -75,5 +77,5 @@ def test_a_post_whose_answer_breaks_off_runs_once_and_its_page_sees_a_head(rig: 
         browse(rig, shop, rig.link(port) if way == "lossy link" else port, f"#{protocol}", flags)
         shop.shutdown()
     assert shop.runs == {f"/orders/{order}": 1 for order in range(ORDERS)}
-    results = ["502 whole", "200 broken", "200 broken"] * (ORDERS // 3)
+    results = ["502 whole", "502 whole", "200 broken"] * (ORDERS // 3)
     assert shop.verdict == {"protocol": protocol, "results": results}

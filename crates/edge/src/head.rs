@@ -170,7 +170,7 @@ impl Head {
     /// A request of the edge's own, with no fields.
     pub(crate) fn bare(method: Method, uri: Uri) -> Self {
         Self {
-            profile: semantics::profile(&method, &HeaderMap::new()),
+            profile: semantics::profile(&method, &uri, &HeaderMap::new()),
             marks: Marks::of(&[], &uri),
             method,
             uri,
@@ -313,7 +313,8 @@ impl Head {
 
     /// The methods that some frameworks would run in place of its own. They differ in which item of a list they take.
     pub(crate) fn method_overrides(&self) -> impl Iterator<Item = Cow<'_, str>> {
-        let lists = self.marked(Marks::OVERRIDE).iter().filter(|field| marks::overrides_method(&field.name));
+        let lists =
+            self.marked(Marks::OVERRIDE).iter().filter(|field| larkwire_h3::overrides_method(&field.name));
         let items = headers::items(lists.map(|field| &field.value[..]));
         let in_query = self.marks.has_any(Marks::OVERRIDE).then(|| semantics::methods_in_query(&self.uri));
         items.map(String::from_utf8_lossy).chain(in_query.into_iter().flatten())
@@ -324,8 +325,9 @@ impl Head {
         self.marks.has_any(Marks::OVERRIDE) && self.method_overrides().next().is_some()
     }
 
-    /// Whether its method is safe, and so is each that a backend may run instead.
-    pub(crate) fn is_read(&self) -> bool {
+    /// Whether its method is safe, and so is each that a backend may run instead, so that its URL stays as it is.
+    /// Only its profile says whether it may be repeated.
+    pub(crate) fn has_safe_methods(&self) -> bool {
         let is_safe = |name: Cow<'_, str>| name.parse::<Method>().is_ok_and(|it| it.is_safe());
         self.method.is_safe() && (!self.overrides_method() || self.method_overrides().all(is_safe))
     }

@@ -5,7 +5,7 @@
 
 use std::ops::BitOr;
 
-use larkwire_h3::Field;
+use larkwire_h3::{Field, overrides_method};
 use larkwire_runtime::semantics;
 
 use crate::headers;
@@ -72,15 +72,6 @@ pub(crate) fn is_own(name: &[u8]) -> bool {
     name.starts_with(b"larkwire-") || name == b"idempotency-key"
 }
 
-pub(crate) fn overrides_method(name: &[u8]) -> bool {
-    const NAMES: [&str; 4] =
-        ["x-http-method", "x-http-method-override", "x-method-override", "x-override-method"];
-    // Every such name ends in one of these words.
-    (name.ends_with(b"method") || name.ends_with(b"override"))
-        && (semantics::overrides_method(name)
-            || NAMES.iter().any(|other| headers::may_be_read_as(name, other)))
-}
-
 pub(crate) fn accepts_events(field: &Field) -> bool {
     let is_event_stream = |media_range: &[u8]| {
         let media_type = media_range.split(|&byte| byte == b';').next().unwrap_or_default();
@@ -97,35 +88,4 @@ pub(crate) fn logs_in_connection(field: &Field) -> bool {
         start.is_some_and(|start| start.eq_ignore_ascii_case(scheme))
     };
     field.name.ends_with(b"authorization") && SCHEMES.iter().any(has_scheme)
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::rngs::StdRng;
-    use rand::seq::IndexedRandom;
-    use rand::{RngExt, SeedableRng};
-
-    use super::*;
-
-    #[test]
-    fn every_name_that_a_client_takes_for_an_override_is_marked() {
-        let words = ["x", "http", "method", "override", "methods", ""];
-        let mut random = StdRng::seed_from_u64(1);
-        let mut overrides = 0;
-        for _ in 0..20_000 {
-            let words =
-                Vec::from_iter((0..random.random_range(1..5)).map(|_| *words.choose(&mut random).unwrap()));
-            let name = words.join(["-", "_", "."].choose(&mut random).unwrap());
-            if semantics::overrides_method(name.as_bytes())
-                || headers::may_be_read_as(name.as_bytes(), "x-override-method")
-            {
-                overrides += 1;
-                assert!(
-                    Marks::of_field(&Field::new(name.clone(), "POST")).has_any(Marks::OVERRIDE),
-                    "{name}"
-                );
-            }
-        }
-        assert!(overrides > 100);
-    }
 }

@@ -99,10 +99,11 @@ refusals! {
     BACKEND_FAILED: Unknown, 502, "backend_failed", "The backend broke off. The request may have run.";
     BACKEND_TIMEOUT: Unknown, 504, "backend_timeout", "The backend did not answer in time. The request may have run.";
     GATEWAY_FAILED: Unknown, 502, "gateway_failed", "A proxy before the backend may have answered in its place, as with a 5xx or a 404 that has no larkwire-result. The payment may have run.";
-    UPLOAD_STALLED: Unknown, 408, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
+    UPLOAD_STALLED: Unknown, 504, "upload_stalled", "The request body stopped coming. The backend has its start, so the request may have run.";
     UPLOAD_FAILED: Unknown, 502, "upload_failed", "The request body broke off, or passed the route's max_body. The backend has its start, so the request may have run.";
     BODY_UNREAD: Unknown, 504, "body_unread", "The backend answered, but neither read nor declined the rest of the request body. The request may have run.";
     UNFRAMED: Unknown, 502, "unframed", "The backend gave its response neither a length nor chunks, so it may have been cut short. The request may have run.";
+    NEEDS_CHUNKS: Unknown, 502, "needs_chunks", "The response has no length, and the edge has no room to find it out. Ask in HTTP/1.1, as with nginx's proxy_http_version. The request may have run.";
     CLIENT_TOO_OLD: Unknown, 501, "client_too_old", "This app's client is older than 0.5.0, and must be upgraded. Any other client that sends a larkwire-stamp must name itself in larkwire-client. This attempt was not processed, but another may have been.";
     FORGOTTEN: Unknown, 410, "forgotten", "This key has been used, and its record has expired. If that request was yours, it ran.";
     REDIRECTED: Unknown, 502, "redirected", "An earlier release of the edge redirected this request, and it may have run there. Send it with its key to where it was last redirected.";
@@ -160,5 +161,20 @@ impl From<Refusal> for Response<Body> {
             headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(r#"ApiKey realm="larkwire""#));
         }
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// By default Chromium or OkHttp send a request again after these, whatever its method. curl and nginx do so after none.
+    const INVITING: [u16; 8] = [307, 308, 401, 407, 408, 421, 425, 503];
+
+    #[test]
+    fn a_request_that_may_have_run_gets_no_status_that_invites_a_repeat() {
+        for refusal in Refusal::ALL.iter().filter(|refusal| !refusal.says_unprocessed()) {
+            assert!(!INVITING.contains(&refusal.status), "{}", refusal.describe());
+        }
     }
 }

@@ -29,7 +29,7 @@ pub use larkwire_qpack::{self as qpack, Field, Sensitivity};
 pub use larkwire_quic as quic;
 pub use message::Malformed;
 #[doc(hidden)]
-pub use overrides::methods_in_query;
+pub use overrides::{methods_in_query, overrides_method};
 pub use prepared::PreparedHead;
 pub use priority::Priority;
 pub use profile::{Effect, Profile, ShedOrder, Urgency};

@@ -8,7 +8,7 @@ use thiserror::Error;
 
 use crate::Field;
 use crate::priority::Priority;
-use crate::profile::Profile;
+use crate::profile::{Effect, Profile};
 
 /// The rule of HTTP that a message breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Error)]
@@ -49,7 +49,7 @@ pub(crate) struct Head<'a> {
     pub(crate) status: u16,
     pub(crate) content_length: Option<u64>,
     pub(crate) priority: Option<Cow<'a, [u8]>>,
-    has_key: bool,
+    effect: Effect,
     host: Option<&'a [u8]>,
     te: bool,
 }
@@ -77,6 +77,8 @@ impl<'a> Head<'a> {
             web
         };
         require(authority.or(head.host).map_or(!needs_authority, is_authority), Malformed::Authority)?;
+        let query = head.path.splitn(2, |&byte| byte == b'?').nth(1).unwrap_or_default();
+        head.effect = Effect::of(head.method, query, fields.iter().map(|field| &field.name[..]));
         Ok(head)
     }
 
@@ -97,7 +99,7 @@ impl<'a> Head<'a> {
 
     /// A request's profile by itself, given the priority that holds for it.
     pub(crate) fn profile(&self, priority: Priority) -> Profile {
-        Profile::new(self.method, self.has_key, priority)
+        Profile::new(self.effect, priority)
     }
 
     pub(crate) fn is_interim(&self) -> bool {
@@ -170,7 +172,6 @@ fn split<'a, const N: usize>(
                 let length = number(value).ok_or(Malformed::ContentLength)?;
                 require(*head.content_length.get_or_insert(length) == length, Malformed::ContentLength)?;
             }
-            b"idempotency-key" => head.has_key = true,
             b"host" => require(head.host.replace(value).is_none(), Malformed::Authority)?,
             // The lines of a structured field are parsed as one (RFC 8941 section 4.2).
             b"priority" => match &mut head.priority {

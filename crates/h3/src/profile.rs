@@ -1,5 +1,6 @@
 //! What a request is, as far as its treatment goes. It is decided once, as the request enters.
 
+use crate::overrides::{methods_in_query, overrides_method};
 use crate::priority::Priority;
 
 /// How soon a request is wanted, and what running it does. Admission, scheduling, retries and early data all go by this.
@@ -22,18 +23,17 @@ pub enum Urgency {
     SeemsBulk,
 }
 
-/// What running a request does, by its method and whether it has an `idempotency-key`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// What running a request does.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
 pub enum Effect {
-    /// A GET or HEAD with no key.
+    /// A read that is a GET or HEAD.
     Fetch,
-    /// Another safe method with no key (RFC 9110 section 9.2.1).
+    /// A read with another safe method (RFC 9110 section 9.2.1).
     Read,
-    /// A safe method with a key, by which its sender hints that it is not so safe.
-    KeyedRead,
-    /// Any other method with no key.
+    /// Any other request. That includes a safe method with an `idempotency-key`, or with another method named.
+    #[default]
     Write,
-    /// Any other method with a key.
+    /// A method that is not safe, with a key.
     Payment,
 }
 
@@ -48,16 +48,32 @@ pub enum ShedOrder {
     Last,
 }
 
+impl Effect {
+    /// The one judge of what is a read, for clients, servers and proxies. The `names` of the fields are in lower case.
+    pub fn of<'a>(method: &[u8], query: &[u8], mut names: impl Iterator<Item = &'a [u8]>) -> Self {
+        let is_key = |name: &[u8]| name == b"idempotency-key";
+        let read = match method {
+            b"GET" | b"HEAD" => Self::Fetch,
+            b"OPTIONS" | b"TRACE" | b"QUERY" => Self::Read,
+            _ => return if names.any(is_key) { Self::Payment } else { Self::Write },
+        };
+        if names.any(|name| is_key(name) || overrides_method(name))
+            || !query.is_empty() && methods_in_query(&String::from_utf8_lossy(query)).next().is_some()
+        {
+            return Self::Write;
+        }
+        read
+    }
+
+    /// Whether it has none, so that the request may be repeated or hedged after it may have run.
+    pub fn is_read(self) -> bool {
+        matches!(self, Self::Fetch | Self::Read)
+    }
+}
+
 impl Profile {
     /// The profile of a request by itself. Among its siblings it may yet turn out to be [`Urgency::SeemsBulk`].
-    pub fn new(method: &[u8], has_key: bool, priority: Priority) -> Self {
-        let effect = match (method, has_key) {
-            (b"GET" | b"HEAD", false) => Effect::Fetch,
-            (b"OPTIONS" | b"TRACE" | b"QUERY", false) => Effect::Read,
-            (b"GET" | b"HEAD" | b"OPTIONS" | b"TRACE" | b"QUERY", true) => Effect::KeyedRead,
-            (_, false) => Effect::Write,
-            (_, true) => Effect::Payment,
-        };
+    pub fn new(effect: Effect, priority: Priority) -> Self {
         Self { urgency: priority.urgency.map_or(Urgency::SeemsInteractive, Urgency::Stated), effect }
     }
 
@@ -89,14 +105,9 @@ impl Profile {
         self.is_read() && matches!(self.urgency, Urgency::Stated(_)) && !self.is_interactive()
     }
 
-    /// Whether its method is safe.
+    /// See [`Effect::is_read`].
     pub fn is_read(self) -> bool {
-        matches!(self.effect, Effect::Fetch | Effect::Read | Effect::KeyedRead)
-    }
-
-    /// Whether a proxy may repeat or hedge it after it may have run.
-    pub fn is_harmless(self) -> bool {
-        matches!(self.effect, Effect::Fetch | Effect::Read)
+        self.effect.is_read()
     }
 
     /// Whether it may travel as early data, which an attacker can replay (RFC 8470).
@@ -119,12 +130,37 @@ mod tests {
     use super::*;
 
     fn profile(method: &str, has_key: bool, priority: &str) -> Profile {
-        Profile::new(method.as_bytes(), has_key, Priority::parse(priority.as_bytes()))
+        let names = has_key.then_some(&b"idempotency-key"[..]);
+        Profile::new(
+            Effect::of(method.as_bytes(), b"", names.into_iter()),
+            Priority::parse(priority.as_bytes()),
+        )
+    }
+
+    #[test]
+    fn a_safe_method_that_names_another_is_a_write() {
+        let of =
+            |query: &str, name: &str| Effect::of(b"GET", query.as_bytes(), [name.as_bytes()].into_iter());
+        for name in [
+            "x-http-method",
+            "x-http-method-override",
+            "x_method_override",
+            "x-override-method",
+            "x.http.method",
+        ] {
+            assert_eq!(of("", name), Effect::Write, "{name}");
+        }
+        for query in ["_method=DELETE", "a=1;%5Fmethod=PUT", "a#_method=PUT"] {
+            assert_eq!(of(query, "accept"), Effect::Write, "{query}");
+        }
+        for name in ["access-control-request-method", "x-payment-method", "x-override"] {
+            assert_eq!(of("payment_method=card", name), Effect::Fetch, "{name}");
+        }
     }
 
     #[test]
     fn only_reads_with_no_key_are_repeated_and_only_fetches_go_early() {
-        for (method, has_key, is_harmless, may_go_early) in [
+        for (method, has_key, is_read, may_go_early) in [
             ("GET", false, true, true),
             ("HEAD", false, true, true),
             ("OPTIONS", false, true, false),
@@ -134,11 +170,7 @@ mod tests {
             ("POST", true, false, false),
         ] {
             let profile = profile(method, has_key, "");
-            assert_eq!(
-                (profile.is_harmless(), profile.may_go_early()),
-                (is_harmless, may_go_early),
-                "{method}"
-            );
+            assert_eq!((profile.is_read(), profile.may_go_early()), (is_read, may_go_early), "{method}");
         }
     }
 

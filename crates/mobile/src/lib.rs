@@ -473,9 +473,8 @@ impl Client {
 #[uniffi::export(default(query = None, header_names = []))]
 pub fn is_read(method: &str, query: Option<String>, mut header_names: Vec<String>) -> bool {
     header_names.iter_mut().for_each(|name| name.make_ascii_lowercase());
-    let has_key = header_names.iter().any(|name| larkwire::payment::KEY == name.as_str());
-    let profile = larkwire::proto::Profile::new(method.as_bytes(), has_key, Default::default());
-    larkwire::semantics::is_read(profile, query.as_deref(), header_names.iter().map(String::as_bytes))
+    let names = header_names.iter().map(String::as_bytes);
+    larkwire::proto::Effect::of(method.as_bytes(), query.unwrap_or_default().as_bytes(), names).is_read()
 }
 
 /// For the bindings' own use: whether an edge takes a request with this method and a key for a payment.

@@ -48,10 +48,22 @@ impl Field {
     /// Whether the value may be compared with the dynamic table. `credential` is
     /// [`is_credential`] of the name, which callers remember.
     pub(crate) fn is_indexable(&self, credential: bool) -> bool {
-        match self.sensitivity {
-            Sensitivity::NeverIndex => false,
-            Sensitivity::Normal if !credential => true,
-            _ => self.value.len() >= UNGUESSABLE_BYTES,
+        self.sensitivity.allows_indexing(self.value.len(), || credential)
+    }
+}
+
+impl Sensitivity {
+    /// Whether a field with this mark may use a table. It is the one rule for QPACK and HPACK.
+    pub fn may_index(self, name: &[u8], value: &[u8]) -> bool {
+        self.allows_indexing(value.len(), || is_credential(name))
+    }
+
+    #[inline]
+    fn allows_indexing(self, value_bytes: usize, is_credential: impl FnOnce() -> bool) -> bool {
+        match self {
+            Self::NeverIndex => false,
+            Self::Sensitive => value_bytes >= UNGUESSABLE_BYTES,
+            Self::Normal => value_bytes >= UNGUESSABLE_BYTES || !is_credential(),
         }
     }
 }

@@ -1,9 +1,10 @@
 //! Reads HTTP/2's header blocks (RFC 7541), whose integers, strings and Huffman code QPACK inherited.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::Fault;
-use crate::wire::primitive::{Reader, put_integer};
+use crate::wire::primitive::{Literal, Reader, put_integer};
 
 /// The table that a peer may use unless it is told otherwise (RFC 9113 section 6.5.2).
 const TABLE_BYTES: usize = 4096;
@@ -108,6 +109,81 @@ impl Decoder {
     }
 }
 
+/// Follows a block that is too long to keep, piece by piece, only for what it does to the table.
+#[derive(Debug, Default)]
+pub struct Skimmer {
+    /// The start of one field.
+    partial: Vec<u8>,
+    /// How much is still to come of a string that has been left out.
+    skip: usize,
+}
+
+/// How much there is of the field at the start of some bytes.
+enum Extent {
+    Whole(usize),
+    /// One of its strings fits no table. It has these bytes, which may not all have come.
+    LongString(Range<usize>),
+}
+
+impl Skimmer {
+    /// Takes the next piece of the block.
+    pub fn feed(&mut self, decoder: &mut Decoder, piece: &[u8]) -> Result<(), BadBlock> {
+        let skipped = self.skip.min(piece.len());
+        self.skip -= skipped;
+        self.partial.extend_from_slice(&piece[skipped..]);
+        let mut start = 0;
+        loop {
+            match Extent::of(&self.partial[start..]) {
+                Ok(Extent::Whole(length)) => {
+                    decoder.decode(&self.partial[start..][..length], |_, _, _| {})?;
+                    start += length;
+                }
+                Ok(Extent::LongString(string)) => {
+                    // Any string that fits no table has the same effect on it.
+                    let mut stand_in = Vec::new();
+                    put_integer(&mut stand_in, 0, 7, TABLE_BYTES as u64);
+                    stand_in.resize(stand_in.len() + TABLE_BYTES, 0);
+                    let come = string.end.min(self.partial.len() - start);
+                    self.skip = string.end - come;
+                    self.partial.splice(start + string.start..start + come, stand_in);
+                }
+                Err(Fault::Truncated) => break,
+                Err(_) => return Err(BadBlock),
+            }
+        }
+        self.partial = self.partial[start..].to_vec();
+        Ok(())
+    }
+
+    /// The block has ended.
+    pub fn finish(self) -> Result<(), BadBlock> {
+        if self.partial.is_empty() && self.skip == 0 { Ok(()) } else { Err(BadBlock) }
+    }
+}
+
+impl Extent {
+    fn of(bytes: &[u8]) -> Result<Self, Fault> {
+        let mut reader = Reader(bytes);
+        let (bits, is_literal) = match reader.peek()? {
+            0x80.. => (7, false),
+            0x40.. => (6, true),
+            0x20.. => (5, false),
+            _ => (4, true),
+        };
+        let has_name = reader.integer(bits)? == 0;
+        let strings = if is_literal { 1 + usize::from(has_name) } else { 0 };
+        for _ in 0..strings {
+            let start = bytes.len() - reader.0.len();
+            let length = usize::try_from(reader.integer(7)?).map_err(|_| Fault::IntegerTooLarge)?;
+            if length > TABLE_BYTES * Literal::MAX_EXPANSION {
+                return Ok(Self::LongString(start..length.saturating_add(bytes.len() - reader.0.len())));
+            }
+            reader.take(length)?;
+        }
+        Ok(Self::Whole(bytes.len() - reader.0.len()))
+    }
+}
+
 /// Appends a field that uses neither a table nor the Huffman code.
 pub fn put_literal(block: &mut Vec<u8>, name: &[u8], value: &[u8], never_indexed: bool) {
     block.push(if never_indexed { 0x10 } else { 0 });
@@ -137,6 +213,10 @@ mod tests {
         Ok(lines)
     }
 
+    fn length() -> impl Strategy<Value = usize> {
+        prop_oneof![6 => 0..200usize, 1 => 0..60_000usize]
+    }
+
     #[test]
     fn entries_are_numbered_from_the_newest_and_leave_from_the_oldest() {
         let mut decoder = Decoder::default();
@@ -154,6 +234,29 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn a_block_that_is_skimmed_leaves_the_table_as_one_that_is_decoded(
+            fields in prop::collection::vec((any::<bool>(), length(), length()), 0..12),
+            piece in 1..20_000usize,
+        ) {
+            let mut block = Vec::new();
+            for (number, (is_indexed, name, value)) in fields.into_iter().enumerate() {
+                let start = block.len();
+                put_literal(&mut block, &vec![number as u8; name], &vec![b'v'; value], false);
+                block[start] = if is_indexed { 0x40 } else { 0 };
+                block.push(0x82);
+            }
+            let [mut decoded, mut skimmed] = [Decoder::default(), Decoder::default()];
+            decoded.decode(&block, |_, _, _| {}).unwrap();
+            let mut skimmer = Skimmer::default();
+            for piece in block.chunks(piece) {
+                skimmer.feed(&mut skimmed, piece).unwrap();
+                prop_assert!(skimmer.partial.len() < 9 * TABLE_BYTES);
+            }
+            prop_assert_eq!(skimmer.finish(), Ok(()));
+            prop_assert_eq!(skimmed.entries, decoded.entries);
+        }
+
         #[test]
         fn no_input_takes_the_table_past_its_size(blocks: Vec<Vec<u8>>) {
             let mut decoder = Decoder::default();

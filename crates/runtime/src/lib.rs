@@ -16,6 +16,8 @@ pub mod host;
 #[doc(hidden)]
 pub mod http2;
 #[doc(hidden)]
+pub mod last_piece;
+#[doc(hidden)]
 pub mod message;
 #[doc(hidden)]
 pub mod naming;

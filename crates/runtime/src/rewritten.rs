@@ -33,6 +33,11 @@ pub trait Rewrite {
         Vec::new()
     }
 
+    /// What to write before the connection is shut down. It may be asked more than once.
+    fn last_words(&mut self) -> Vec<u8> {
+        Vec::new()
+    }
+
     /// The library has written these bytes.
     fn on_written(&mut self, _: &[u8]) {}
 
@@ -182,6 +187,8 @@ impl<T: AsyncWrite + Unpin, R: Rewrite + Unpin> AsyncWrite for Rewritten<T, R> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.poll_added(cx))?;
+        self.added = self.rewrite.last_words().into();
         ready!(self.poll_added(cx))?;
         Pin::new(&mut self.io).poll_shutdown(cx)
     }

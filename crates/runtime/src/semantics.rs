@@ -4,24 +4,24 @@ use std::borrow::Cow;
 
 use http::header::{ACCEPT, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri};
-use larkwire_h3::{Priority, Profile};
-
-use crate::payment::KEY;
+use larkwire_h3::{Effect, Priority, Profile};
 
 const EVENT_STREAM: &[u8] = b"text/event-stream";
 const GRPC: &[u8] = b"application/grpc";
 
 /// The profile of a request by itself, with no regard to its siblings.
-pub fn profile(method: &Method, headers: &HeaderMap) -> Profile {
-    let priority = Priority::from_lines(headers.get_all("priority"));
-    Profile::new(method.as_str().as_bytes(), headers.contains_key(KEY), priority)
+pub fn profile(method: &Method, uri: &Uri, headers: &HeaderMap) -> Profile {
+    Profile::new(effect(method, uri, headers), Priority::from_lines(headers.get_all("priority")))
 }
 
 /// Whether a request has no effect: its method is safe, and no key or other method says otherwise.
-///
-/// The `names` of its fields are in lower case.
-pub fn is_read<'a>(profile: Profile, query: Option<&str>, mut names: impl Iterator<Item = &'a [u8]>) -> bool {
-    profile.is_harmless() && !names.any(overrides_method) && methods_in(query).next().is_none()
+pub fn is_read(method: &Method, uri: &Uri, headers: &HeaderMap) -> bool {
+    effect(method, uri, headers).is_read()
+}
+
+fn effect(method: &Method, uri: &Uri, headers: &HeaderMap) -> Effect {
+    let query = uri.query().unwrap_or_default();
+    Effect::of(method.as_str().as_bytes(), query.as_bytes(), headers.keys().map(AsRef::as_ref))
 }
 
 /// Whether every backend knows `method` to be safe. One that has not heard of QUERY may run it as it would a POST.
@@ -29,22 +29,9 @@ pub fn is_surely_safe(method: &[u8]) -> bool {
     matches!(method, b"GET" | b"HEAD" | b"OPTIONS" | b"TRACE")
 }
 
-/// Whether a backend may run a request as the method that the field with this `name` gives, whatever its own is.
-pub fn overrides_method(name: &[u8]) -> bool {
-    let mut last = name.rsplit(|byte| b"-_".contains(byte));
-    matches!(
-        (last.next(), last.next()),
-        (Some(b"override"), Some(b"method")) | (Some(b"method"), Some(b"http"))
-    )
-}
-
 /// The methods that a query names for a backend to run in place of the request's own.
 pub fn methods_in_query(uri: &Uri) -> impl Iterator<Item = Cow<'_, str>> {
-    methods_in(uri.query())
-}
-
-fn methods_in(query: Option<&str>) -> impl Iterator<Item = Cow<'_, str>> {
-    larkwire_h3::methods_in_query(query.unwrap_or_default())
+    larkwire_h3::methods_in_query(uri.query().unwrap_or_default())
 }
 
 /// Whether a final response has no body, whatever length it declares (RFC 9110 section 6.4.1).

@@ -131,6 +131,8 @@ impl Errands {
 mod tests {
     use larkwire_h3::Priority;
 
+    use larkwire_h3::Effect;
+
     use super::*;
 
     const LEAST: Duration = Duration::from_millis(2);
@@ -176,11 +178,10 @@ mod tests {
     #[test]
     fn the_beat_is_short_while_a_write_with_a_key_runs() {
         let (mut batching, errands) = (Batching::new(Instant::now()), Errands::default());
-        let begin =
-            |method: &[u8], has_key| errands.begin(Profile::new(method, has_key, Priority::default()));
-        let _others = [begin(b"GET", false), begin(b"GET", true), begin(b"POST", false)];
+        let begin = |effect| errands.begin(Profile::new(effect, Priority::default()));
+        let _others = [Effect::Fetch, Effect::Read, Effect::Write].map(begin);
         assert_eq!(beat_for(&mut batching, &[120], &errands), 50);
-        let keyed = begin(b"POST", true);
+        let keyed = begin(Effect::Payment);
         assert_eq!(beat_for(&mut batching, &[120], &errands), 20);
         drop(keyed);
         assert_eq!(beat_for(&mut batching, &[120], &errands), 50);

@@ -191,7 +191,7 @@ fn lane(&Order { head, delivery, .. }: &Order<'_>) -> Lane {
     match (delivery, head.flow) {
         (Delivery::Keyed, _) => Lane::Payments,
         (Delivery::Repeatable(_), _) => Lane::Reads,
-        _ if head.is_read() => Lane::Reads,
+        _ if head.has_safe_methods() => Lane::Reads,
         (_, Flow::Stream) => Lane::Streams,
         (_, Flow::Whole) => Lane::Writes,
     }

@@ -21,7 +21,8 @@ pub(crate) struct Harmless(());
 impl Delivery {
     /// For a request that is no payment.
     pub(crate) fn of(head: &Head) -> Self {
-        if head.profile.is_harmless() && !head.overrides_method() {
+        // A route's steps may have named a method since the request was judged.
+        if head.profile.is_read() && !head.overrides_method() {
             Self::Repeatable(Harmless(()))
         } else {
             Self::AtMostOnce

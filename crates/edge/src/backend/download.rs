@@ -16,6 +16,7 @@ use tokio::time::{Sleep, sleep_until};
 
 use super::alarm;
 use super::connection::Connection;
+use super::early::Early;
 use super::late_upload::{LateUpload, Link, stalled};
 use super::transport::{Reach, within_limits};
 use super::upstream::{Afterwards, Slot};
@@ -53,6 +54,8 @@ pub(super) struct Plan {
     pub(super) removed: Removed,
     pub(super) rest: Rest,
     pub(super) afterwards: Afterwards,
+    /// It is a payment's, which is read to its end whatever its client does.
+    pub(super) outlasts_client: bool,
     /// That of the request's body.
     pub(super) progress: Progress,
     pub(super) body_timeout: Duration,
@@ -97,11 +100,12 @@ impl Download {
     /// Most bodies arrive with their head. Those free the connection now, whatever the client does.
     pub(super) fn begin(mut connection: Connection, slot: Slot, start: Body, plan: Plan) -> ReplyBody {
         let is_uploading = connection.is_uploading();
-        let puts_upload_at_risk = matches!(connection, Connection::Http2(..))
-            && matches!(plan.afterwards, Afterwards::MayReadBody(_));
+        let may_be_cut = matches!(connection, Connection::Http2(..)) || !plan.outlasts_client;
         let read_ahead = connection.read_ahead();
         let first = connection.poll_frame(&mut Context::from_waker(Waker::noop()), || plan.reach.bytes());
         let has_ended = matches!(first, Poll::Ready(Ok(None))) || connection.has_ended();
+        let puts_upload_at_risk =
+            may_be_cut && !has_ended && matches!(plan.afterwards, Afterwards::MayReadBody(_));
         if has_ended && !is_uploading && start.is_end_stream() {
             let whole = match &first {
                 Poll::Ready(Ok(None)) => Some(Bytes::new()),
@@ -126,6 +130,23 @@ impl Download {
             download._read_ahead = download.plan.reach.count(read_ahead);
         }
         ReplyBody::Coming(Box::new(download))
+    }
+
+    /// For a response that has been held back.
+    pub(super) fn after(mut early: Early, connection: Connection, slot: Slot, mut plan: Plan) -> ReplyBody {
+        let start = early.tape.take();
+        if let Some(whole) = start.in_memory()
+            && early.has_ended()
+            && early.trailers.is_none()
+            && !connection.is_uploading()
+        {
+            let mut whole = Bytes::copy_from_slice(whole);
+            plan.reach.charge(&mut whole);
+            slot.finish(connection, plan.afterwards);
+            return ReplyBody::Whole(whole);
+        }
+        early.trailers.iter_mut().for_each(|trailers| plan.removed.clean_trailers(trailers));
+        Self::begin(connection, slot, start.into_body(early.trailers), plan)
     }
 
     /// What a backend sends after it has switched protocols.

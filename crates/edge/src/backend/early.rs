@@ -1,6 +1,8 @@
-//! A success that comes before the backend has been sent all of the request.
+//! A success that may come before the backend has read the request.
 //!
-//! It is not passed on until then. Its body is read meanwhile, since a backend may write before it reads on.
+//! It is not passed on until the request has been written. Its body is read meanwhile, since a backend may write before
+//! it reads on. A server also discards what its handler has not read if the exchange is cut, and only the response's end
+//! rules that out. So most successes wait for their end too.
 
 use std::future::poll_fn;
 use std::task::Poll;
@@ -13,14 +15,18 @@ use larkwire_runtime::BoxError;
 
 use super::connection::Connection;
 use super::transport::{BLIND_READ_BYTES, Uploaded};
-use crate::progress::Progress;
+use crate::progress::{Progress, unless_stalled};
 use crate::refusal::Refusal;
-use crate::spool::{Share, Spooled, Tape};
+use crate::spool::{Share, Tape};
 
-/// What came of a response's body while its request was written.
+/// The most of a response that waits for its end.
+const MAX_HELD_BYTES: u64 = 64 << 20;
+
+/// What has come of a response's body, whose head has not been passed on.
 pub(super) struct Early {
-    pub(super) bytes: Spooled,
+    pub(super) tape: Tape,
     pub(super) trailers: Option<HeaderMap>,
+    reading: Reading,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -35,50 +41,79 @@ enum Event {
     Read(Option<Frame<Bytes>>),
 }
 
-/// Returns once the backend has all of the request, or has declined the rest. It may stall for `limit`.
-pub(super) async fn write_to_end(
-    connection: &mut Connection,
-    progress: &Progress,
-    share: Share,
-    limit: Duration,
-) -> Result<Early, Refusal> {
-    match progress.timeout(limit, exchange(connection, Tape::new(share, None))).await {
-        Some(Ok(early)) => Ok(early),
-        Some(Err(_)) if progress.has_failed() => Err(Refusal::UPLOAD_FAILED),
-        Some(Err(_)) => Err(Refusal::BACKEND_FAILED),
-        None if progress.is_starved() => Err(Refusal::UPLOAD_STALLED),
-        None => Err(Refusal::BODY_UNREAD),
+impl Early {
+    /// For a response whose request has been written.
+    pub(super) fn new(share: Share) -> Self {
+        Self { tape: Tape::backlog(share), trailers: None, reading: Reading::On }
     }
-}
 
-async fn exchange(connection: &mut Connection, mut tape: Tape) -> Result<Early, BoxError> {
-    let mut trailers = None;
-    let mut reading = Reading::On;
-    let mut is_declined = false;
-    loop {
-        match reading {
-            Reading::Ended if is_declined => break,
-            Reading::NoRoom if is_declined => return Err("no room to see the response's end".into()),
-            _ => {}
-        }
-        let event =
-            poll_fn(|cx| match if is_declined { Poll::Pending } else { connection.poll_upload(cx) } {
-                Poll::Ready(written) => Poll::Ready(written.map(Event::Written)),
-                Poll::Pending if reading == Reading::On => {
-                    connection.poll_frame(cx, || BLIND_READ_BYTES).map_ok(Event::Read)
-                }
-                Poll::Pending => Poll::Pending,
-            });
-        match event.await? {
-            Event::Written(Uploaded::Whole) => break,
-            Event::Written(Uploaded::Declined) => is_declined = true,
-            Event::Read(None) => reading = Reading::Ended,
-            Event::Read(Some(frame)) => match frame.into_data() {
-                // Without room the rest waits at the backend, which may yet read the request.
-                Ok(data) => reading = tape.push(data).await.map_or(Reading::NoRoom, |()| Reading::On),
-                Err(frame) => trailers = frame.into_trailers().ok(),
-            },
+    /// Returns once the backend has all of the request, or has declined the rest. It may stall for `limit`.
+    pub(super) async fn while_writing(
+        connection: &mut Connection,
+        progress: &Progress,
+        share: Share,
+        limit: Duration,
+    ) -> Result<Self, Refusal> {
+        let mut early = Self { tape: Tape::new(share, None), trailers: None, reading: Reading::On };
+        match progress.timeout(limit, early.exchange(connection)).await {
+            Some(Ok(())) => Ok(early),
+            Some(Err(_)) if progress.has_failed() => Err(Refusal::UPLOAD_FAILED),
+            Some(Err(_)) => Err(Refusal::BACKEND_FAILED),
+            None if progress.is_starved() => Err(Refusal::UPLOAD_STALLED),
+            None => Err(Refusal::BODY_UNREAD),
         }
     }
-    Ok(Early { bytes: tape.take(), trailers })
+
+    /// Returns once the response has ended, or no more of it can be kept. It may stall for `limit`.
+    pub(super) async fn read_on(
+        &mut self,
+        connection: &mut Connection,
+        limit: Duration,
+    ) -> Result<(), Refusal> {
+        while self.reading == Reading::On && self.tape.len() <= MAX_HELD_BYTES {
+            let read = poll_fn(|cx| connection.poll_frame(cx, || BLIND_READ_BYTES));
+            let frame = unless_stalled(limit, || false, read).await.ok_or(Refusal::BACKEND_TIMEOUT)?;
+            self.keep(frame.map_err(|_| Refusal::BACKEND_FAILED)?).await;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_ended(&self) -> bool {
+        self.reading == Reading::Ended
+    }
+
+    async fn exchange(&mut self, connection: &mut Connection) -> Result<(), BoxError> {
+        let mut is_declined = false;
+        loop {
+            match self.reading {
+                Reading::Ended if is_declined => return Ok(()),
+                Reading::NoRoom if is_declined => return Err("no room to see the response's end".into()),
+                _ => {}
+            }
+            let event =
+                poll_fn(|cx| match if is_declined { Poll::Pending } else { connection.poll_upload(cx) } {
+                    Poll::Ready(written) => Poll::Ready(written.map(Event::Written)),
+                    Poll::Pending if self.reading == Reading::On => {
+                        connection.poll_frame(cx, || BLIND_READ_BYTES).map_ok(Event::Read)
+                    }
+                    Poll::Pending => Poll::Pending,
+                });
+            match event.await? {
+                Event::Written(Uploaded::Whole) => return Ok(()),
+                Event::Written(Uploaded::Declined) => is_declined = true,
+                Event::Read(frame) => self.keep(frame).await,
+            }
+        }
+    }
+
+    async fn keep(&mut self, frame: Option<Frame<Bytes>>) {
+        match frame.map(Frame::into_data) {
+            None => self.reading = Reading::Ended,
+            // Without room the rest waits at the backend, which may yet read the request.
+            Some(Ok(data)) => {
+                self.reading = self.tape.push(data).await.map_or(Reading::NoRoom, |()| Reading::On)
+            }
+            Some(Err(frame)) => self.trailers = frame.into_trailers().ok(),
+        }
+    }
 }

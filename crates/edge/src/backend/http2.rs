@@ -221,6 +221,7 @@ impl Http2 {
         *request.method_mut() = head.method.clone();
         *request.uri_mut() = Uri::from_parts(uri).expect("an absolute URI stays one");
         *request.headers_mut() = head.header_map();
+        larkwire_runtime::http2::keep_out_of_table(request.headers_mut(), &http::Extensions::new());
         request
             .headers_mut()
             .extend(head.length_to_state(&body).map(|length| (CONTENT_LENGTH, length.into())));

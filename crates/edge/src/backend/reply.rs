@@ -1,7 +1,8 @@
 //! A backend's response, cleaned for its client.
 //!
-//! A backend may answer before it has read the request. A success then waits until the request has been written
-//! (`early`). If that is a declared stream only the success's end waits, and the two directions run side by side.
+//! A backend may answer before it has read the request. A success then waits until the request has been written, and a
+//! write's until it has ended (`early`). If the request is a declared stream only the success's end waits, and the two
+//! directions run side by side.
 
 use futures_util::future::BoxFuture;
 use http::{Method, Response, StatusCode};
@@ -13,12 +14,14 @@ use super::attempt::Answer;
 use super::connection::Connection;
 use super::delivery::Delivery;
 use super::download::{Download, Length, Plan, ReplyBody, Rest};
+use super::early::Early;
 use super::order::Order;
 use super::response_head::{Audience, ResponseHead};
 use super::transport::{Ending, Reach};
+use super::tunnel;
 use super::upload::Content;
 use super::upstream::Afterwards;
-use super::{early, tunnel};
+use crate::head::Flow;
 use crate::headers::Removed;
 use crate::progress::Progress;
 use crate::refusal::Refusal;
@@ -40,8 +43,8 @@ pub(crate) struct Relayed {
     pub(crate) is_repeat: bool,
 }
 
-/// Marks a success whose upload may yet be lost. Nothing shows that an HTTP/2 handler has read a body, and its server
-/// discards what it has not when the stream is reset. Only the response's end rules that reset out.
+/// Marks a success whose upload may yet be lost. Nothing shows that a handler has read a body, and its server
+/// discards what it has not when the exchange is cut. Only the response's end rules that out.
 #[derive(Clone)]
 pub(crate) struct UploadAtRisk;
 
@@ -92,7 +95,7 @@ impl Answered<'_> {
         let removed = head.clean(audience);
         // Before a payment's response is stored, so that each replay is the same.
         head.date();
-        let mut plan = self.plan(&head, removed);
+        let plan = self.plan(&head, removed);
         if head.status == StatusCode::SWITCHING_PROTOCOLS {
             return Relaying::Now(self.tunnel(Answer { head, connection, slot }, plan));
         }
@@ -104,18 +107,35 @@ impl Answered<'_> {
         // With no body to follow, the head is the response's end.
         let head_is_success = self.content != Content::Stream
             || semantics::is_bodiless(request.method == Method::HEAD, head.status);
-        if plan.rest != Rest::Awaited || !head_is_success || !connection.is_uploading() {
+        let awaits_upload = plan.rest == Rest::Awaited && head_is_success && connection.is_uploading();
+        let awaits_end = self.awaits_end(&head, &plan) && !connection.has_ended();
+        if !awaits_upload && !awaits_end {
             let body = Download::begin(connection, slot, Body::empty(), plan);
             return Relaying::Now(Ok(Reply::new(head, body, ending, is_repeat)));
         }
         let share = self.order.share();
         Relaying::Later(Box::pin(async move {
-            let mut early =
-                early::write_to_end(&mut connection, &plan.progress, share, plan.body_timeout).await?;
-            early.trailers.iter_mut().for_each(|trailers| plan.removed.clean_trailers(trailers));
-            let body = Download::begin(connection, slot, early.bytes.into_body(early.trailers), plan);
+            let mut early = match awaits_upload {
+                true => {
+                    Early::while_writing(&mut connection, &plan.progress, share, plan.body_timeout).await?
+                }
+                false => Early::new(share),
+            };
+            if awaits_end {
+                early.read_on(&mut connection, plan.body_timeout).await?;
+            }
+            let body = Download::after(early, connection, slot, plan);
             Ok(Reply::new(head, body, ending, is_repeat))
         }))
+    }
+
+    /// Whether the response's head would tell a client of a success while the backend may yet lose the upload.
+    fn awaits_end(&self, response: &ResponseHead, plan: &Plan) -> bool {
+        let Order { head: request, delivery, .. } = *self.order;
+        delivery == Delivery::AtMostOnce
+            && request.flow == Flow::Whole
+            && matches!(plan.afterwards, Afterwards::MayReadBody(_))
+            && !semantics::is_event_stream_type(response.content_type())
     }
 
     fn plan(&self, response: &ResponseHead, removed: Removed) -> Plan {
@@ -140,6 +160,7 @@ impl Answered<'_> {
             removed,
             rest,
             afterwards,
+            outlasts_client: delivery == Delivery::Keyed,
             progress: self.progress.clone(),
             body_timeout,
             timeouts: Timeouts {

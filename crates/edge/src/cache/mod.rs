@@ -157,7 +157,9 @@ impl Cache {
 
     /// Whether a request is one for [`Self::look_up`].
     pub(crate) fn covers(head: &Head, route: &Route) -> bool {
-        route.rules.caching.cache && matches!(head.method, Method::GET | Method::HEAD) && head.is_read()
+        route.rules.caching.cache
+            && matches!(head.method, Method::GET | Method::HEAD)
+            && head.has_safe_methods()
     }
 
     pub(crate) fn look_up(&self, head: &Head, body: &Body, route: &Arc<Route>) -> Lookup {

@@ -37,7 +37,7 @@ impl Wish {
     /// For a GET or HEAD with no body. `None` if only a backend can answer it.
     pub(super) fn of(head: &Head, rules: &CacheSettings) -> Option<Self> {
         debug_assert!(matches!(head.method, Method::GET | Method::HEAD));
-        if !head.profile.is_harmless() || head.is_open_ended() {
+        if !head.profile.is_read() || head.is_open_ended() {
             return None;
         }
         if head.overrides_method() {

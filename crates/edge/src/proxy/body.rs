@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body::Frame;
 use http_body_util::{BodyExt, Limited};
+use larkwire_runtime::last_piece::held_until_the_end;
 use larkwire_runtime::{Body, semantics};
 use tokio::time::timeout;
 
@@ -125,7 +126,10 @@ async fn begin_stream(body: Body, head: &Head, route: &Route) -> Result<Upload, 
     let body = Body::from(start);
     Ok(match body.as_bytes() {
         Some(bytes) => Upload::whole(bytes.clone().into()),
-        None => Upload::stream(body),
+        None => Upload::stream(match head.length {
+            Some(length) => held_until_the_end(body, length),
+            None => body,
+        }),
     })
 }
 

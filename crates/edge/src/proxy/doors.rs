@@ -5,12 +5,12 @@ use std::future::poll_fn;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
-use http::{Request, Response};
+use http::{Request, Response, Version};
 use larkwire_runtime::Body;
 use larkwire_server::{Handler, RequestHead, Responder};
 
 use super::finish::Turn;
-use super::{Begun, Proxy, Waiting};
+use super::{Begun, Proxy, Waiting, unchunked};
 
 /// What is left of an HTTP/3 request after its connection's visit.
 enum Rest {
@@ -56,7 +56,18 @@ impl tower_service::Service<Request<Body>> for Proxy {
 
     fn call(&mut self, request: Request<Body>) -> Self::Future {
         let (parts, body) = request.into_parts();
-        match self.begin(RequestHead::of_tcp(parts), body, Turn::Only) {
+        let has_chunks = parts.version != Version::HTTP_10;
+        let head = RequestHead::of_tcp(parts);
+        let share = if has_chunks { None } else { unchunked::share(&self.0.live.lock().routes, &head) };
+        if let Some(share) = share {
+            let answer = self.answer(head, body, Turn::Only);
+            return Box::pin(async move {
+                Ok(unchunked::with_length(answer.await.into_response(), share)
+                    .await
+                    .unwrap_or_else(Into::into))
+            });
+        }
+        match self.begin(head, body, Turn::Only) {
             Begun::Answered(response) => Box::pin(std::future::ready(Ok(response.into_response()))),
             Begun::Waiting(waiting) => Box::pin(async move { Ok(waiting.await.into_response()) }),
         }

@@ -21,6 +21,7 @@ mod early;
 mod finish;
 mod forwarded;
 mod route;
+mod unchunked;
 mod upstream;
 
 use std::pin::Pin;
@@ -154,7 +155,7 @@ impl Proxy {
             Ok(Job::Pay(keyed, head, route)) => {
                 return self.later(visit, async |worker| worker.pay(keyed, head, body, route).await);
             }
-            Ok(Job::Forward(head, route)) if head.is_read() => {
+            Ok(Job::Forward(head, route)) if head.has_safe_methods() => {
                 return self.0.begin_read(visit, head, body, route);
             }
             Ok(Job::Forward(head, route)) => {

@@ -15,7 +15,7 @@ async fn a_write_lasts_until_its_response_ends() {
             rig.miss("/t", &[], PUBLIC, "old").await;
             let write = rig.0.open(request("PUT", "/t", fields, "new"));
             let mut exchange = rig.1.next().await;
-            exchange.write(format!("HTTP/1.1 200 \r\n{start}")).await;
+            exchange.write(format!("HTTP/1.1 200 \r\ncontent-type: text/event-stream\r\n{start}")).await;
             let write = write.await.unwrap().unwrap();
             rig.miss("/t", &[], PUBLIC, "old").await;
             exchange.respond(end).await;

@@ -13,6 +13,8 @@ use tokio::time::{sleep, timeout};
 use crate::http2::Backend;
 use crate::support::{Exchange, Mock, PAID, Site, channel, payment, request, soon, with};
 
+/// The head of any other success waits for its end, and so cannot be dropped before that.
+const EVENTS: &str = "content-type: text/event-stream";
 const LATER: Duration = Duration::from_millis(300);
 /// More than any window or socket holds.
 const LONG: usize = 30_000_000;
@@ -23,12 +25,12 @@ fn upload(length: usize) -> Request<Body> {
 
 #[tokio::test]
 async fn an_http1_backend_gets_all_of_an_upload_whose_open_answer_is_dropped() {
-    let heads = ["200 \r\ncontent-length: 9\r\n\r\n", "202 \r\ntransfer-encoding: chunked\r\n\r\n"];
+    let heads = ["200 \r\ncontent-length: 9", "202 \r\ntransfer-encoding: chunked"];
     for (length, head) in [200_000, LONG].into_iter().flat_map(|length| heads.map(|head| (length, head))) {
         let (site, mut backend) = Site::with_mock("").await;
         let serve = async {
             let mut exchange = backend.next().await;
-            exchange.write(format!("HTTP/1.1 {head}")).await;
+            exchange.write(format!("HTTP/1.1 {head}\r\n{EVENTS}\r\n\r\n")).await;
             sleep(LATER).await;
             (exchange.body().await.len(), exchange)
         };
@@ -43,7 +45,7 @@ async fn a_dropped_202_does_not_reset_a_backend_that_has_yet_to_read_a_short_bod
     let (site, mut backend) = Site::with_mock("").await;
     let serve = async {
         let mut exchange = backend.next().await;
-        exchange.write("HTTP/1.1 202 \r\ncontent-length: 2\r\n\r\n").await;
+        exchange.write(format!("HTTP/1.1 202 \r\n{EVENTS}\r\ncontent-length: 2\r\n\r\n")).await;
         exchange
     };
     let client = site.client();
@@ -94,7 +96,9 @@ async fn a_dropped_201_or_redirect_of_unknown_length_is_read_on() {
         let (site, mut backend) = Site::with_mock("").await;
         let serve = async {
             let mut exchange = backend.next().await;
-            exchange.write(format!("HTTP/1.1 {status} \r\ntransfer-encoding: chunked\r\n\r\n")).await;
+            exchange
+                .write(format!("HTTP/1.1 {status} \r\n{EVENTS}\r\ntransfer-encoding: chunked\r\n\r\n"))
+                .await;
             exchange
         };
         let client = site.client();
@@ -110,7 +114,7 @@ async fn a_dropped_201_or_redirect_of_unknown_length_is_read_on() {
 async fn drop_the_202(site: &Site, backend: &mut Mock, length: usize) -> (Client, Exchange) {
     let serve = async {
         let mut exchange = backend.next().await;
-        exchange.write("HTTP/1.1 202 \r\ncontent-length: 2\r\n\r\n").await;
+        exchange.write(format!("HTTP/1.1 202 \r\n{EVENTS}\r\ncontent-length: 2\r\n\r\n")).await;
         exchange
     };
     let (sender, body) = channel();
@@ -138,6 +142,7 @@ const TIME_TO_READ: Duration = Duration::from_secs(6);
 /// the backend's connection was ended.
 async fn time_left_to_read(sent: Request<Body>, kind: &str, rules: &str) -> Duration {
     let (site, mut backend) = Site::with_mock(&format!("body_timeout = '{TIME_TO_READ:?}'\n{rules}")).await;
+    let has_begun = tokio::sync::Notify::new();
     let serve = async {
         let mut exchange = backend.next().await;
         // To the edge, a body in a server's buffer looks the same as one that its handler has read.
@@ -146,13 +151,20 @@ async fn time_left_to_read(sent: Request<Body>, kind: &str, rules: &str) -> Dura
         exchange
             .write(format!("HTTP/1.1 200 \r\ncontent-type: {kind}\r\ntransfer-encoding: chunked\r\n\r\n"))
             .await;
+        has_begun.notify_one();
         // It never stalls, so only the drop can end it.
         while exchange.try_write("1\r\n.\r\n").await {
             sleep(Duration::from_millis(50)).await;
         }
         began.elapsed()
     };
-    let leave = async { drop(site.phone.send(sent).await.unwrap()) };
+    // A head that waits for its end never comes, so then the client leaves without it.
+    let leave = async {
+        tokio::select! {
+            response = site.phone.send(sent) => drop(response.unwrap()),
+            () = async { has_begun.notified().await; sleep(3 * LATER).await } => {}
+        }
+    };
     soon("a cancellation", async { tokio::join!(leave, serve).1 }).await
 }
 

@@ -75,7 +75,7 @@ async fn a_success_whose_upload_is_never_delivered_ends_in_an_error() {
 
 #[tokio::test]
 async fn no_part_of_a_success_comes_before_its_upload_has_been_written() {
-    for rest in ["content-length: 2\r\n\r\nok", "transfer-encoding: chunked\r\n\r\n2\r\nok\r\n"] {
+    for rest in ["content-length: 2\r\n\r\nok", "transfer-encoding: chunked\r\n\r\n2\r\nok\r\n0\r\n\r\n"] {
         let (site, mut backend) = Site::with_mock("").await;
         let mut response = site.open(request("PUT", "/", &[], vec![b'u'; LONG]));
         let mut exchange = backend.next().await;

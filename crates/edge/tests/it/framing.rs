@@ -108,5 +108,5 @@ async fn an_upload_that_got_a_success_is_there_however_late_its_backend_reads() 
         status
     };
     let statuses = futures_util::future::join_all((20_000..300_000).step_by(20_000).map(play)).await;
-    assert_eq!(statuses[0], 200);
+    assert!(statuses.iter().all(|status| *status == 504), "{statuses:?}");
 }

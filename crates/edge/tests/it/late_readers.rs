@@ -200,7 +200,7 @@ async fn a_stalled_upload_ends_at_the_body_timeout_and_is_no_failure_of_the_back
     let (_upload, body) = long_channel();
     let answer = site.send(request("PUT", "/", &[("content-length", "100000")], body));
     let _exchange = backend.next().await;
-    assert_eq!(soon("an answer", answer).await.unwrap().gist(), (408, Some(Unknown)));
+    assert_eq!(soon("an answer", answer).await.unwrap().gist(), (504, Some(Unknown)));
     site.metric(&format!("larkwire_backend_failures_total{{backend=\"{}\",pool=\"main\"}} 0", backend.url))
         .await;
 }
@@ -293,6 +293,48 @@ async fn an_app_is_told_of_no_success_while_an_http2_backend_can_lose_its_upload
 }
 
 #[tokio::test]
+async fn a_success_that_stays_open_becomes_a_504_for_any_client_and_backend() {
+    let (site, mut backend) = Backend::with_site("body_timeout = '1s'").await;
+    let answer = site.send(request("PUT", "/", &[], "a photo"));
+    let (_unread, mut respond) = backend.next().await;
+    let _open = respond.send_response(Response::new(()), false).unwrap();
+    assert_eq!(answer.await.unwrap().gist(), (504, Some(Unknown)));
+
+    let (site, mut backend) = Site::with_mock("body_timeout = '1s'").await;
+    let answer = site.send(request("PUT", "/", &[], "a photo"));
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n1\r\n.\r\n").await;
+    assert_eq!(answer.await.unwrap().gist(), (504, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn a_success_that_breaks_off_becomes_a_whole_502() {
+    let (site, mut backend) = Site::with_mock("").await;
+    let answer = site.send(request("POST", "/", &[], "item=7"));
+    let mut exchange = backend.next().await;
+    exchange.write("HTTP/1.1 200 \r\ncontent-length: 9\r\n\r\n{").await;
+    sleep(LATER).await;
+    drop(exchange);
+    assert_eq!(answer.await.unwrap().gist(), (502, Some(Unknown)));
+}
+
+#[tokio::test]
+async fn a_success_that_is_too_long_to_hold_comes_whole_and_does_not_say_that_the_upload_is_over() {
+    for (length, is_over) in [(1 << 20, true), (66 << 20, false)] {
+        let (site, mut backend) = Site::with_mock("").await;
+        let opened = site.open(request("POST", "/", &[], "a question"));
+        let mut exchange = backend.next().await;
+        let head = format!("HTTP/1.1 200 \r\ncontent-length: {length}\r\n\r\n");
+        let read = async {
+            let response = opened.await.unwrap().unwrap();
+            assert_eq!(response.headers().contains_key("larkwire-upload"), is_over);
+            response.into_body().bytes(length).await.unwrap().len()
+        };
+        assert_eq!(tokio::join!(exchange.write(head + &"x".repeat(length)), read).1, length);
+    }
+}
+
+#[tokio::test]
 async fn a_success_reaches_the_app_once_its_http2_backend_has_read_late_and_ended_it() {
     let (site, mut backend) = Backend::with_site("body_timeout = '2s'").await;
     let client = site.client();
@@ -309,13 +351,18 @@ async fn a_success_reaches_the_app_once_its_http2_backend_has_read_late_and_ende
     sent.await.unwrap().unwrap();
 }
 
+/// The head of a success that does not wait for its end.
+fn events() -> Response<()> {
+    Response::builder().header("content-type", "text/event-stream").body(()).unwrap()
+}
+
 #[tokio::test]
 async fn an_open_http2_response_says_that_the_upload_is_over_only_if_there_was_none() {
     for (body, is_over) in [("a photo", false), ("", true)] {
         let (site, mut backend) = Backend::with_site("").await;
         let opened = site.open(request("PUT", "/", &[], body));
         let (_unread, mut respond) = backend.next().await;
-        let _open = respond.send_response(Response::new(()), false).unwrap();
+        let _open = respond.send_response(events(), false).unwrap();
         assert_eq!(opened.await.unwrap().unwrap().headers().contains_key("larkwire-upload"), is_over);
     }
 }
@@ -326,7 +373,7 @@ async fn a_quiet_answer_to_a_write_is_cancelled_over_http2_once_its_client_has_l
     let opened = site.open(request("POST", "/", &[], "a question"));
     let (mut request, mut respond) = backend.next().await;
     read_slowly(request.body_mut()).await;
-    let mut response = respond.send_response(Response::new(()), false).unwrap();
+    let mut response = respond.send_response(events(), false).unwrap();
     assert_eq!(opened.await.unwrap().unwrap().status(), 200);
     let reset = timeout(Duration::from_secs(20), std::future::poll_fn(|cx| response.poll_reset(cx))).await;
     assert!(reset.is_ok(), "the stream still has its place at the backend");

@@ -46,8 +46,8 @@ async fn a_post_whose_backend_crashes_is_not_repeated_and_leaves_nothing_in_doub
 }
 
 #[tokio::test]
-async fn the_answer_to_an_ordinary_post_streams() {
-    let (site, mut backend) = Site::with_mock("").await;
+async fn the_answer_to_an_ordinary_post_streams_on_a_route_for_streams() {
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
     let response = send(&site.client(), post("/search"));
     let mut exchange = backend.next().await;
     exchange.write("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n3\r\n{}\n\r\n").await;

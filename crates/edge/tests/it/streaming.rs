@@ -173,3 +173,23 @@ async fn the_edge_invites_a_body_that_waits_for_100_continue() {
     assert!(!exchange.lines().iter().any(|line| line.starts_with("expect")));
     assert_eq!(exchange.ok("").await, b"go");
 }
+
+#[tokio::test]
+async fn a_source_that_has_more_than_its_stated_length_gives_its_backend_no_whole_body() {
+    let (site, mut backend) = Site::with_mock("streaming = true").await;
+    let (source, body) = crate::support::channel();
+    let piece = || http_body::Frame::data(vec![b'u'; 10_000].into());
+    let client = site.client();
+    let sent = client.send(request("PUT", "/", &[("content-length", "20000")], body));
+    let serve = async {
+        source.send(piece()).unwrap();
+        source.send(piece()).unwrap();
+        let exchange = backend.next().await;
+        tokio::time::sleep(std::time::Duration::from_millis(300)).await;
+        source.send(piece()).unwrap();
+        exchange.rest().await.len()
+    };
+    let (sent, read) = tokio::join!(sent, serve);
+    assert_eq!(sent.unwrap_err().kind(), larkwire::ErrorKind::Body);
+    assert!(read < 20_000, "{read}");
+}

@@ -246,3 +246,30 @@ async fn fields_keep_their_order_beside_an_escaped_target_and_a_removed_length()
     assert!(request.contains(fields), "{request}");
     assert!(response.contains(&format!("date: now\r\n{fields}")), "{response}");
 }
+
+/// nginx asks in HTTP/1.0, and takes any close for the end of a body with no length.
+#[tokio::test]
+async fn an_http_1_0_client_gets_a_length_or_an_error_unless_the_response_is_a_stream() {
+    let (site, mut backend) = Site::with_mock("").await;
+    for (kind, end, expected) in [
+        ("text/plain", Some("0\r\n\r\n"), ["200", "content-length: 4"]),
+        ("text/plain", None, ["502", "larkwire-verdict: unknown"]),
+        ("text/event-stream", Some(""), ["200", "text/event-stream"]),
+    ] {
+        let mut client = dial(&site, b"http/1.1").await;
+        client.write_all(b"GET / HTTP/1.0\r\nhost: a\r\n\r\n").await.unwrap();
+        let mut exchange = backend.next().await;
+        let head = format!("HTTP/1.1 200 \r\ncontent-type: {kind}\r\ntransfer-encoding: chunked\r\n\r\n");
+        exchange.write(head + "4\r\nhalf\r\n").await;
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        match end {
+            Some(end) => exchange.write(end).await,
+            None => drop(exchange),
+        }
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            head.push(soon("a head", client.read_u8()).await.unwrap().into());
+        }
+        assert!(expected.iter().all(|part| head.contains(part)), "{head}");
+    }
+}

@@ -1,7 +1,7 @@
 //! Requests in early data (RFC 9114 sections 7.2.4.2 and 10.9, RFC 8470).
 //!
 //! Whoever copies a client's first packets can send them again, but cannot finish their handshake. So until that has
-//! ended, a client sends and a server delivers only what may run twice: a GET or HEAD with no key and no body.
+//! ended, a client sends and a server delivers only what may run twice: a read that is a GET or HEAD, with no body.
 
 use std::time::Instant;
 
@@ -79,7 +79,7 @@ impl Connection {
             EarlyData::Offered => {
                 let size: usize = fields.iter().map(Field::size).sum();
                 let fits = self.early.remembered.is_some_and(|it| size <= it.limits.section_bytes);
-                if may_run_twice(profile, fields) && end && fits { Ok(()) } else { Err(SendError::Blocked) }
+                if profile.may_go_early() && end && fits { Ok(()) } else { Err(SendError::Blocked) }
             }
             EarlyData::Rejected => self.use_up_rejected_ids(),
         }
@@ -117,7 +117,8 @@ impl Connection {
 
     /// Hands a message's head to the application, now or at the handshake's end.
     pub(super) fn deliver_head(&mut self, event: Event) {
-        let is_harmless = || matches!(&event, Event::Head { profile, fields, end: true, .. } if may_run_twice(*profile, fields));
+        let is_harmless =
+            || matches!(&event, Event::Head { profile, end: true, .. } if profile.may_go_early());
         if self.is_reading_early() && !is_harmless() {
             self.early.held.push(event);
         } else {
@@ -157,19 +158,4 @@ impl Connection {
         }
         Ok(())
     }
-}
-
-/// Some frameworks run a GET as the method that its query or a header names, and spell that header in many ways.
-fn may_run_twice(profile: Profile, fields: &[Field]) -> bool {
-    let names_a_method = |field: &Field| match &field.name[..] {
-        b":method" => false,
-        b":path" => {
-            let target = String::from_utf8_lossy(&field.value);
-            // A fragment ends the query for some parsers, and not for others.
-            let query = target.split_once('?').map_or("", |(_, query)| query);
-            query.split('#').any(|part| crate::methods_in_query(part).next().is_some())
-        }
-        name => name.windows(6).any(|part| part == b"method"),
-    };
-    profile.may_go_early() && !fields.iter().any(names_a_method)
 }

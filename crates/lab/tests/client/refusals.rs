@@ -95,9 +95,13 @@ async fn a_payment_whose_body_may_be_too_long_to_send_again_is_not_steerable() {
 
 #[tokio::test(start_paused = true)]
 async fn a_get_with_a_key_or_another_method_is_not_sent_again_once_it_may_have_run() {
-    for (name, runs) in
-        [("idempotency-key", 1), ("x-http-method-override", 1), ("x_http_method", 1), ("x-payment-method", 5)]
-    {
+    for (name, runs) in [
+        ("idempotency-key", 1),
+        ("x-http-method-override", 1),
+        ("x_http_method", 1),
+        ("x-override-method", 1),
+        ("x-payment-method", 5),
+    ] {
         let world = World::new(2, async |_, _| refusal(502, Verdict::Unknown, "backend_failed"));
         let read = http::Request::get("https://api.test/").header(name, "DELETE").body(Body::empty());
         let error = world.phone().fetch(read.unwrap()).await.unwrap().unwrap_err();

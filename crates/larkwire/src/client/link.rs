@@ -237,7 +237,7 @@ impl Link {
     fn on_request(&self, head: &Parts) -> Counted<'_> {
         let counted = Counted::new(&self.unanswered_requests);
         let proof = self.proof();
-        self.usage.lock().on_request(!head.method.is_safe(), proof);
+        self.usage.lock().on_request(!is_read(head), proof);
         self.activity.notify_one();
         counted
     }
@@ -281,7 +281,7 @@ impl Link {
         match response {
             Ok(response) => Ok(self.on_response(controls, response)),
             // A proxy's GOAWAY can leave out a request that it has passed on.
-            Err(error) if self.kind == PeerKind::Plain && !head.method.is_safe() && is_left_out(&error) => {
+            Err(error) if self.kind == PeerKind::Plain && !is_read(head) && is_left_out(&error) => {
                 Err(error.with_outcome(Outcome::OutcomeUnknown))
             }
             Err(error) => Err(error),
@@ -627,6 +627,10 @@ impl Link {
     pub(super) fn ping(&self) {
         self.quic().inspect(|connection| connection.ping());
     }
+}
+
+fn is_read(head: &Parts) -> bool {
+    crate::semantics::is_read(&head.method, &head.uri, &head.headers)
 }
 
 /// Whether the request had left, and only the server's GOAWAY says that it was not taken.

@@ -223,7 +223,7 @@ impl Client {
     ///
     /// Only that server can read early data. The handshake may yet show another, which [`CheckPeer`] is then asked about.
     pub async fn early_peer<B>(&self, request: &Request<B>) -> Result<Peer, Error> {
-        if !crate::semantics::profile(request.method(), request.headers()).may_go_early() {
+        if !crate::semantics::profile(request.method(), request.uri(), request.headers()).may_go_early() {
             return self.peer(request).await;
         }
         Call::bodiless(&self.routes, request)?.early_peer().await

@@ -44,9 +44,9 @@ impl Numbers {
 async fn ask(link: &Link, uri: &Uri, timeouts: Timeouts) -> Result<Option<ServerTime>, Error> {
     let (mut head, body) = Request::new(Body::empty()).into_parts();
     head.method = Query::METHOD;
-    head.uri = uri.clone();
+    head.uri = super::authority::root_of(uri);
     head.headers.insert(QUERY, TIME_QUERY);
     head.headers.insert("priority", HeaderValue::from_static("u=1"));
-    let profile = semantics::profile(&head.method, &head.headers);
+    let profile = semantics::profile(&head.method, &head.uri, &head.headers);
     Ok(ServerTime::read(link.send(&head, &Controls::default(), profile, body, timeouts).await?.headers()))
 }

@@ -81,7 +81,7 @@ struct Held {
 }
 
 impl Write {
-    /// `None` for a read.
+    /// `None` for a read, and for a safe method with no upload to lose, whose response may be a long download.
     pub(super) fn of(
         head: &Parts,
         body: &Body,
@@ -89,7 +89,8 @@ impl Write {
         began: Instant,
         limit: Duration,
     ) -> Option<Self> {
-        (!head.method.is_safe()).then(|| Self {
+        let has_upload = !body.is_end_stream() && !semantics::is_read(&head.method, &head.uri, &head.headers);
+        (has_upload || !head.method.is_safe()).then(|| Self {
             is_stream: whole_writes::declares_stream(&head.headers),
             is_grpc: semantics::is_grpc(&head.headers),
             is_in_memory: body.as_bytes().is_some(),

@@ -2,7 +2,8 @@
 
 use http::{HeaderValue, Request, Response, Version};
 use larkwire::client::{Meter, NoIndexing};
-use larkwire::{Body, Client};
+use larkwire::proto::{Field, Sensitivity};
+use larkwire::{Body, Client, HeaderList};
 
 use crate::Site;
 
@@ -62,4 +63,48 @@ async fn a_value_that_the_table_has_still_comes_never_indexed() {
         let response = client.send(marked(visit(SECRET))).await.unwrap();
         assert_eq!((response.version(), response.status().as_u16()), (wire, 200));
     }
+}
+
+#[tokio::test]
+async fn a_short_secret_comes_never_indexed_over_http2_in_both_directions() {
+    fn marks(headers: &http::HeaderMap) -> [bool; 3] {
+        ["x-otp", "x-account", "x-note"].map(|name| headers[name].is_sensitive())
+    }
+    fn with_secrets(headers: &mut http::HeaderMap) -> HeaderList {
+        for name in ["x-otp", "x-account", "x-note"] {
+            headers.insert(name, HeaderValue::from_static("481516"));
+        }
+        HeaderList(vec![Field::new("x-account", "481516").with_sensitivity(Sensitivity::Sensitive)])
+    }
+    let site = Site::new();
+    let server = site.serve_with(async |request: Request<Body>| {
+        let mut response = Response::new(Body::from(format!("{:?}", marks(request.headers()))));
+        let list = with_secrets(response.headers_mut());
+        response.extensions_mut().insert(list);
+        response
+    });
+    let client = site.over(Version::HTTP_2, server.local_addr()).build().unwrap();
+    let mut request = Request::get("https://api.test/").body(Body::empty()).unwrap();
+    let list = with_secrets(request.headers_mut());
+    request.extensions_mut().insert(list);
+    let response = client.send(request).await.unwrap();
+    assert_eq!(marks(response.headers()), [true, true, false]);
+    assert_eq!(response.into_body().bytes(100).await.unwrap(), "[true, true, false]");
+}
+
+#[tokio::test]
+async fn the_clients_own_question_does_not_carry_the_apps_path() {
+    let (tell, mut targets) = tokio::sync::mpsc::unbounded_channel();
+    let site = Site::new();
+    let service = tower::service_fn(move |request: Request<Body>| {
+        tell.send(request.uri().to_string()).unwrap();
+        async { Response::builder().body(Body::empty()) }
+    });
+    let server = larkwire::Server::builder(site.tls()).workers(1).tcp(true);
+    let server = server.bind(([127, 0, 0, 1], 0).into()).unwrap().serve(service).unwrap();
+    let client = site.over(Version::HTTP_2, server.local_addr()).build().unwrap();
+    let mut payment =
+        marked(Request::post(format!("https://api.test/pay/{SECRET}?a")).body(Body::empty()).unwrap());
+    client.prepare(&mut payment).await.ok();
+    assert_eq!(targets.try_recv().unwrap(), "https://api.test/");
 }

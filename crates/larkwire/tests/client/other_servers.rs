@@ -179,3 +179,28 @@ async fn queued_requests_outlast_graceful_closes_that_come_before_any_response()
         answer.unwrap();
     }
 }
+
+/// A proxy's GOAWAY can leave out a request that it has passed on.
+#[tokio::test]
+async fn a_goaway_has_no_write_in_the_form_of_a_get_sent_again() {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    static RUNS: AtomicUsize = AtomicUsize::new(0);
+    let (client, url) = start(b"h2", |mut stream| async move {
+        stream.read_exact(&mut [0; 24]).await.ok()?;
+        stream.write_all(&[0, 0, 0, 4, 0, 0, 0, 0, 0]).await.ok()?;
+        let mut header = [0; 9];
+        while header[3] != 1 {
+            stream.read_exact(&mut header).await.ok()?;
+            stream.read_exact(&mut vec![0; u16::from_be_bytes([header[1], header[2]]).into()]).await.ok()?;
+        }
+        RUNS.fetch_add(1, Relaxed);
+        stream.write_all(&[&[0, 0, 8, 7][..], &[0; 13]].concat()).await.ok()?;
+        stream.read_to_end(&mut Vec::new()).await.ok().map(drop)
+    })
+    .await;
+    let request = Request::get(url + "?_method=DELETE").body(Body::empty()).unwrap();
+    assert_eq!(client.send(request).await.unwrap_err().outcome(), Outcome::OutcomeUnknown);
+    assert_eq!(RUNS.load(Relaxed), 1);
+}

@@ -531,12 +531,12 @@ async fn over_tcp_an_event_stream_may_pause_for_long_though_the_request_did_not_
 }
 
 #[tokio::test]
-async fn a_question_too_large_to_be_read_says_nothing_of_the_ledger() {
+async fn a_url_too_long_to_be_read_says_nothing_of_the_ledger() {
     let site = Site::new();
     let server = site.serve_with(async |_| Response::default());
     let client = site.client_over(Version::HTTP_2, &server);
-    let refusal = client.prepare(&mut post(&format!("/pay?{}", "q".repeat(65_400)), "1")).await.unwrap_err();
-    assert_eq!(refusal.outcome(), Outcome::NotProcessed);
+    let mut long = post(&format!("/pay?{}", "q".repeat(65_400)), "1");
+    assert!(client.prepare(&mut long).await.unwrap().stamp().is_some());
     assert!(client.prepare(&mut post("/pay", "1")).await.unwrap().stamp().is_some());
 }
 

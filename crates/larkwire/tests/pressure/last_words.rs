@@ -12,10 +12,14 @@ use hyper_util::rt::TokioIo;
 use larkwire::payment::Verdict;
 use larkwire::server::Allowance;
 use larkwire::{Body, BoxError, ConnectOptions, Connection};
+use larkwire_h3::qpack::hpack::{Decoder, put_literal};
 use tokio::sync::mpsc;
 
-use crate::raw::{Edge, MIB};
-use crate::support::{ANY_PORT, Handler, NAME, handler, until};
+use crate::raw::{
+    self, DATA, END_HEADERS, END_STREAM, Edge, GET, GOAWAY, HEADERS, MIB, PING, POST, RST_STREAM, frame,
+    next_frame, send,
+};
+use crate::support::{ANY_PORT, Handler, NAME, by_hand, handler, until};
 
 const PROTOCOLS: [&str; 3] = ["h3", "h2", "http/1.1"];
 
@@ -135,5 +139,99 @@ async fn so_does_one_whose_connection_is_closed_for_its_memory() {
         assert_eq!(tokio::join!(post(&edge, protocol, "/hoards"), traffic).0, CUT_OFF, "{protocol}");
         until("the memory to be free", || edge.server.stats().memory_reserved < 4 * MIB as u64).await;
         assert_eq!(edge.server.stats().evicted_connections, 1);
+    }
+}
+
+/// Has a write open on stream 1 while `damage` comes. Gives the frames that follow, up to the write's head.
+async fn beside_a_write(damage: &[u8], is_fatal: bool) -> Vec<raw::Frame> {
+    let (service, mut requests) = by_hand();
+    let edge = Edge::start(service, |builder| builder);
+    let mut client = edge.http2(65_535).await;
+    send(&mut client, &frame(HEADERS, END_HEADERS | END_STREAM, 1, POST)).await;
+    let (_write, answer) = requests.recv().await.unwrap();
+    let mut answer = Some(answer);
+    send(&mut client, damage).await;
+    let mut frames = Vec::new();
+    loop {
+        let frame = next_frame(&mut client).await.expect("the write gets a head");
+        if frame.stream == 3 && !is_fatal {
+            answer.take().map(|answer| answer.send(Response::new(Body::empty())));
+        }
+        let is_last = (frame.kind, frame.stream) == (HEADERS, 1);
+        frames.push(frame);
+        if is_last {
+            return frames;
+        }
+    }
+}
+
+/// The frames of a request on stream 3.
+fn second_request(fields: &[(&[u8], &[u8])]) -> Vec<u8> {
+    let mut block = Vec::new();
+    fields.iter().for_each(|(name, value)| put_literal(&mut block, name, value, false));
+    let last = (block.len() - 1) / 16_384;
+    let piece = |(number, piece)| {
+        let (kind, flags) = if number == 0 { (HEADERS, END_STREAM) } else { (CONTINUATION, 0) };
+        frame(kind, if number == last { flags | END_HEADERS } else { flags }, 3, piece)
+    };
+    block.chunks(16_384).enumerate().flat_map(piece).collect()
+}
+
+fn status(head: &raw::Frame) -> String {
+    let mut values = Vec::new();
+    Decoder::default().decode(&head.payload, |_, value, _| values.push(value.to_vec())).ok();
+    String::from_utf8(values.remove(0)).unwrap()
+}
+
+const CONTINUATION: u8 = 9;
+const GOOD_FIELDS: [(&[u8], &[u8]); 6] = [
+    (b":method", b"GET"),
+    (b":scheme", b"https"),
+    (b":authority", b"a"),
+    (b":path", b"/"),
+    (b"x-note", b"text"),
+    (b"x-long", &[b'x'; 20_000]),
+];
+
+#[tokio::test]
+async fn a_bad_field_fails_only_its_own_http2_stream() {
+    let long = vec![b'/'; 2 * MIB];
+    let bad: [(usize, &[u8], &[u8]); 12] = [
+        (0, b":method", b"G T"),
+        (2, b":authority", b"\xff"),
+        (3, b":path", b"/\xe9#"),
+        (3, b":path", &long),
+        (4, b":path", b"/"),
+        (4, b":other", b""),
+        (4, b"x-note", b"\x1b"),
+        (4, b"x-note", b"\x7f"),
+        (4, b"X-Note", b""),
+        (4, b"", b""),
+        (4, b"connection", b"close"),
+        (4, b"te", b"gzip"),
+    ];
+    for (place, name, value) in bad {
+        let mut fields = GOOD_FIELDS;
+        fields[place] = (name, value);
+        let frames = beside_a_write(&second_request(&fields), false).await;
+        assert_eq!(status(frames.last().unwrap()), "200", "{}", name.escape_ascii());
+        let refusal = frames.iter().find(|frame| frame.stream == 3).unwrap();
+        match value.len() > MIB {
+            true => assert_eq!(status(refusal), "431"),
+            false => assert_eq!(refusal.kind, RST_STREAM),
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_error_of_an_http2_connection_first_answers_its_open_writes() {
+    let endless = [frame(HEADERS, 0, 3, GET), frame(CONTINUATION, 0, 3, &[]).repeat(40_000)].concat();
+    for damage in
+        [frame(HEADERS, END_HEADERS, 3, b"\x80"), frame(DATA, 0, 0, b"x"), frame(PING, 0, 0, b""), endless]
+    {
+        let frames = beside_a_write(&damage, true).await;
+        assert_eq!(status(frames.last().unwrap()), "502");
+        let goaway = frames.iter().find(|frame| frame.kind == GOAWAY).unwrap();
+        assert_eq!(goaway.payload[..4], [0, 0, 0, 1], "the write is counted in");
     }
 }

@@ -49,3 +49,21 @@ async fn a_responses_trailers_past_the_limit_fail_it_and_no_other() {
         assert_eq!(body.trailers().await.ok().map(|trailers| trailers.unwrap().len()), expected);
     }
 }
+
+#[tokio::test]
+async fn a_control_byte_in_a_response_fails_it_and_no_other() {
+    let (near, mut server) = tokio::io::duplex(MIB);
+    let (mut client, connection) = h2::client::handshake(check_http2_sections(near, LIMIT)).await.unwrap();
+    tokio::spawn(connection);
+    tokio::io::AsyncReadExt::read_exact(&mut server, &mut [0; PREFACE.len()]).await.unwrap();
+    server.write_all(&frame(4, 0, 0, &[])).await.unwrap();
+    let mut responses = Vec::new();
+    for _ in 0..2 {
+        responses.push(client.send_request(get("/").map(drop), true).unwrap().0);
+        while next_frame(&mut server).await.unwrap().kind != HEADERS {}
+    }
+    for (id, block) in [(1, &b"\x88\0\x01x\x01\x1b"[..]), (3, b"\x88")] {
+        server.write_all(&frame(HEADERS, END_STREAM | END_HEADERS, id, block)).await.unwrap();
+        assert_eq!(responses.remove(0).await.is_ok(), id == 3);
+    }
+}

@@ -2,10 +2,13 @@
 //!
 //! The names that had it travel in one more field, the last of their section.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use http::header::Entry;
-use http::{HeaderMap, HeaderName};
+use http::{Extensions, HeaderMap, HeaderName};
+use larkwire_h3::Sensitivity;
+
+use crate::message::{HeaderList, NoIndexing};
 
 pub(super) const FIELD: &str = "larkwire-never-indexed";
 
@@ -33,6 +36,25 @@ pub fn mark_never_indexed(fields: &mut HeaderMap) {
     for name in names.as_bytes().split(|&byte| byte == b',').flat_map(HeaderName::from_lowercase) {
         if let Ok(Entry::Occupied(mut entry)) = fields.try_entry(name) {
             entry.iter_mut().for_each(|value| value.set_sensitive(true));
+        }
+    }
+}
+
+/// Marks the fields that must stay out of HPACK's table, in a section that is about to be sent. h2 indexes nearly all
+/// others, but never a path. `extensions` are those of its message.
+pub fn keep_out_of_table(fields: &mut HeaderMap, extensions: &Extensions) {
+    let least =
+        if extensions.get::<NoIndexing>().is_some() { Sensitivity::NeverIndex } else { Sensitivity::Normal };
+    let listed = extensions.get::<HeaderList>().map_or(&[][..], |list| &list.0);
+    let mut marks = BTreeMap::new();
+    for field in listed.iter().filter(|field| field.sensitivity > least) {
+        let mark = marks.entry(&field.name[..]).or_insert(least);
+        *mark = field.sensitivity.max(*mark);
+    }
+    for (name, value) in fields {
+        let name: &[u8] = name.as_ref();
+        if !marks.get(name).unwrap_or(&least).may_index(name, value.as_bytes()) {
+            value.set_sensitive(true);
         }
     }
 }

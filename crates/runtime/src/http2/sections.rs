@@ -11,11 +11,13 @@ use std::rc::Rc;
 use std::task::{Context, Poll};
 
 use bytes::{Buf, BytesMut};
-use larkwire_h3::qpack::hpack::{Decoder, put_literal};
+use larkwire_h3::qpack::hpack::{Decoder, Skimmer, put_literal};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use super::credit::Credit;
+use super::fields::Check;
 use super::never_indexed;
+use crate::own_answers::CUT_OFF;
 use crate::rewritten::{Rewrite, Rewritten, Step};
 
 // RFC 9113 sections 3.4, 4.1, 4.2, 6.2, 6.5 and 6.10.
@@ -44,6 +46,12 @@ const USUAL_SECTION_BYTES: usize = 2048;
 /// The field of a request whose own head was past the limit, which the server must refuse. h2 would answer that
 /// by itself, with no verdict.
 pub const TOO_LARGE: &str = "larkwire-head-too-large";
+/// A block that is too long to keep is read on up to this, so that it fails alone. Chromium sends URLs of up to 2 MiB.
+const FLOOD_BYTES: usize = 16 << 20;
+/// A real block of that length comes in long frames.
+const LEAST_SKIMMED_FRAME_BYTES: usize = 1024;
+/// Empties the table, which is right whatever size the peer has last asked for (RFC 7541 section 4.2).
+const NO_TABLE: u8 = 0x20;
 /// A reference to entry 0, at which h2 ends the connection with the proper GOAWAY.
 const BAD_BLOCK: [u8; 1] = [0x80];
 
@@ -104,6 +112,11 @@ pub trait Observer {
 
     /// The last frame of a stream has left.
     fn on_end_written(&self, _id: u32) {}
+
+    /// The connection is closing. Gives the streams of writes that may have run, and have had no final head.
+    fn take_unanswered_writes(&self) -> Vec<u32> {
+        Vec::new()
+    }
 }
 
 impl Observer for () {}
@@ -135,6 +148,10 @@ impl<O: Observer> Observer for Rc<O> {
 
     fn on_end_written(&self, id: u32) {
         O::on_end_written(self, id);
+    }
+
+    fn take_unanswered_writes(&self) -> Vec<u32> {
+        O::take_unanswered_writes(self)
     }
 }
 
@@ -174,6 +191,8 @@ struct Block {
     stream: [u8; 4],
     flags: u8,
     bytes: Vec<u8>,
+    /// It takes the place of `bytes` once those are too many.
+    skimmer: Option<Skimmer>,
     /// With the frames' headers, so that empty ones count.
     wire_bytes: usize,
 }
@@ -242,25 +261,36 @@ impl<O: Observer> Sections<O> {
                 let padding = if flags & PADDED == 0 { 0 } else { *payload.split_off_first()? };
                 let start = if flags & PRIORITY == 0 { 0 } else { 5 };
                 payload = payload.get(start..payload.len().checked_sub(padding.into())?)?;
-                Block { stream, flags: flags & END_STREAM, bytes: Vec::new(), wire_bytes: 0 }
+                Block { stream, flags: flags & END_STREAM, bytes: Vec::new(), skimmer: None, wire_bytes: 0 }
             }
         };
         block.bytes.extend_from_slice(payload);
         block.wire_bytes += wire_bytes;
+        let is_last = flags & END_HEADERS != 0;
         if block.wire_bytes > self.section_limit.saturating_mul(4) {
-            return None;
+            if block.wire_bytes > FLOOD_BYTES || !is_last && wire_bytes < LEAST_SKIMMED_FRAME_BYTES {
+                return None;
+            }
+            let piece = std::mem::take(&mut block.bytes);
+            block.skimmer.get_or_insert_default().feed(&mut self.decoder, &piece).ok()?;
         }
-        if flags & END_HEADERS == 0 {
+        if !is_last {
             self.open = Some(block);
             return Some(Vec::new());
         }
-        Some(frames(stream, block.flags, &self.spell_out(stream_id(stream), &block.bytes)?))
+        let id = stream_id(stream);
+        let is_head = self.observer.opens(id);
+        self.has_passed_head = is_head;
+        let literals = match block.skimmer {
+            Some(skimmer) => skimmer.finish().ok().map(|()| too_large(is_head)),
+            None => self.spell_out(id, is_head, &block.bytes),
+        };
+        Some(frames(stream, block.flags, &literals?))
     }
 
-    /// A request's head past the limit gives way to one that has [`TOO_LARGE`]. Any other section
-    /// that does not fit becomes a malformed one, at which h2 resets the stream.
-    fn spell_out(&mut self, id: u32, block: &[u8]) -> Option<Vec<u8>> {
-        let is_head = self.observer.opens(id);
+    /// Gives the section, or what stands for it if it cannot be passed on.
+    fn spell_out(&mut self, id: u32, is_head: bool, block: &[u8]) -> Option<Vec<u8>> {
+        let mut check = Check::default();
         let (escape, mut fields) = (self.escape.filter(|_| is_head), 0);
         let mut literals = Vec::with_capacity(USUAL_SECTION_BYTES);
         let (mut room, mut raw_target) = (Some(self.section_limit), None);
@@ -269,6 +299,7 @@ impl<O: Observer> Sections<O> {
             fields += 1;
             room = left.checked_sub(name.len() + value.len() + FIELD_OVERHEAD);
             if room.is_some() {
+                check.field(name, value);
                 put_literal(&mut literals, name, value, never_indexed);
             }
             room.is_some()
@@ -291,21 +322,15 @@ impl<O: Observer> Sections<O> {
         });
         raw_target.inspect(|(field, raw)| _ = put(field.as_bytes(), raw, false));
         marked.into_value().inspect(|names| _ = put(never_indexed::FIELD.as_bytes(), names, false));
-        self.has_passed_head = is_head;
+        decoded.ok()?;
         // To h2, a section of exactly the limit is past it.
-        let is_within_limit = room > Some(0);
-        let fits = || is_within_limit && self.observer.has_room(id, fields, literals.len());
-        if is_head && !is_within_limit {
-            literals.clear();
-            for (name, value) in [(":method", "POST"), (":scheme", "https"), (":path", "/"), (TOO_LARGE, "")]
-            {
-                put_literal(&mut literals, name.as_bytes(), value.as_bytes(), false);
-            }
-        } else if !is_head && !fits() {
-            literals.clear();
-            put_literal(&mut literals, b"connection", b"close", false);
+        if room <= Some(0) {
+            return Some(too_large(is_head));
         }
-        decoded.ok().map(|()| literals)
+        if check.has_failed() || !is_head && !self.observer.has_room(id, fields, literals.len()) {
+            return Some(malformed());
+        }
+        Some(literals)
     }
 }
 
@@ -390,6 +415,14 @@ impl<O: Observer> Rewrite for Sections<O> {
         self.credit.take_owed().into_iter().flat_map(update).collect()
     }
 
+    /// However h2 has come to close, it has dropped what was open. Its GOAWAY has counted those streams in.
+    fn last_words(&mut self) -> Vec<u8> {
+        let mut head = vec![NO_TABLE];
+        head.extend(literals([(":status", "502")].iter().chain(CUT_OFF.fields)));
+        let answer = |id: u32| frames(id.to_be_bytes(), END_STREAM, &head);
+        self.observer.take_unanswered_writes().into_iter().flat_map(answer).collect()
+    }
+
     fn on_written(&mut self, mut bytes: &[u8]) {
         let (header, skip) = &mut self.written;
         while !bytes.is_empty() {
@@ -424,6 +457,27 @@ impl<O: Observer> Rewrite for Sections<O> {
             }
         }
     }
+}
+
+/// Stands for a section that is past the limit.
+fn too_large(is_head: bool) -> Vec<u8> {
+    if !is_head {
+        return malformed();
+    }
+    literals(&[(":method", "POST"), (":scheme", "https"), (":path", "/"), (TOO_LARGE, "")])
+}
+
+/// A section at which h2 resets its stream, and no other.
+fn malformed() -> Vec<u8> {
+    literals(&[("connection", "close")])
+}
+
+fn literals<'a>(fields: impl IntoIterator<Item = &'a (&'a str, &'a str)>) -> Vec<u8> {
+    let mut block = Vec::new();
+    for (name, value) in fields {
+        put_literal(&mut block, name.as_bytes(), value.as_bytes(), false);
+    }
+    block
 }
 
 /// Leaves out the reserved bit.

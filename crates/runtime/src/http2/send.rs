@@ -113,7 +113,11 @@ where
         });
         let mut data = match next.await.transpose()?.map(Frame::into_data) {
             Some(Ok(data)) => data,
-            Some(Err(frame)) => return Ok(stream.send_trailers(frame.into_trailers().unwrap_or_default())?),
+            Some(Err(frame)) => {
+                let mut trailers = frame.into_trailers().unwrap_or_default();
+                super::keep_out_of_table(&mut trailers, &http::Extensions::new());
+                return Ok(stream.send_trailers(trailers)?);
+            }
             None => return Ok(stream.send_data(Bytes::new(), true)?),
         };
         // Credit is claimed only for data in hand, or a quiet stream would keep it from the others.

@@ -95,7 +95,7 @@ pin_project_lite::pin_project! {
 /// Siblings may come on other connections, so any GET with no priority is taken for one of a burst, unless its client has
 /// made a guess.
 fn profile(request: &Request<Body>) -> Profile {
-    let profile = semantics::profile(request.method(), request.headers());
+    let profile = semantics::profile(request.method(), request.uri(), request.headers());
     let is_bulk = request
         .headers()
         .get(GUESS)

@@ -15,7 +15,7 @@ use http_body::Body as _;
 use larkwire_runtime::http2::credit::{CONNECTION_WINDOW, Credit, LARGEST_WINDOW};
 use larkwire_runtime::http2::sections::{Observer, TOO_LARGE};
 use larkwire_runtime::http2::send::{STALLED, send_in_turn, unless_stalled};
-use larkwire_runtime::http2::{mark_never_indexed, receive};
+use larkwire_runtime::http2::{keep_out_of_table, mark_never_indexed, receive};
 use larkwire_runtime::rewritten::{Rewritten, STEPS_PER_TURN};
 use larkwire_runtime::semantics;
 use larkwire_runtime::{Body, BoxError, message, own_answers};
@@ -168,6 +168,9 @@ fn start<S, B>(
             return;
         }
     };
+    if admission.is_owed_a_head() {
+        streams.owe_a_head(id);
+    }
     if has_body {
         streams.begin_upload(id, admission.is_interactive());
     }
@@ -217,17 +220,19 @@ where
     while response.is_none() || !interim.is_empty() {
         // Cancellation is checked first, so a request that was reset on arrival never reaches the service.
         tokio::select! {
-            biased;
-            _ = poll_fn(|cx| respond.poll_reset(cx)) => {
-                client.on_cancel();
-                return Ok(());
-            }
-            head = poll_fn(|cx| interim.poll_next(cx)) => {
-                streams.on_answer(id);
-                respond.send_informational(head)?;
-            }
-            answered = &mut answer, if response.is_none() => response = Some(answered?),
-        }
+                    biased;
+                    _ = poll_fn(|cx| respond.poll_reset(cx)) => {
+                        client.on_cancel();
+                        return Ok(());
+                    }
+                    head = poll_fn(|cx| interim.poll_next(cx)) => {
+                        streams.on_answer(id);
+                        let (mut head, ()) = head.into_parts();
+        keep_out_of_table(&mut head.headers, &head.extensions);
+        respond.send_informational(Response::from_parts(head, ()))?;
+                    }
+                    answered = &mut answer, if response.is_none() => response = Some(answered?),
+                }
     }
     let response = response.expect("the loop ends only with one");
     let stall_limit = client.stall_limit(&response);
@@ -243,9 +248,11 @@ where
         head.headers.entry(CONTENT_LENGTH).or_insert(length.into());
     }
     head.headers.entry(DATE).or_insert_with(date);
+    keep_out_of_table(&mut head.headers, &head.extensions);
     let end = bodiless || body.is_end_stream();
     streams.on_answer(id);
     let mut stream = respond.send_response(Response::from_parts(head, ()), end)?;
+    streams.on_final_head(id);
     match end {
         true => drop(body),
         false => send_in_turn(&mut stream, body, stall_limit, || streams.progress()).await?,

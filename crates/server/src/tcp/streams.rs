@@ -38,6 +38,9 @@ pub(super) struct Streams {
 
 struct Open {
     is_answered: bool,
+    has_final_head: bool,
+    /// Its client would send it again if it ended with no head, and it may have run.
+    is_owed_a_head: bool,
     /// How many heads h2 has been given, and has yet to write.
     queued_heads: u8,
     /// Dropped once that is none.
@@ -68,9 +71,17 @@ impl Streams {
     pub(super) fn accept(&self, id: u32) -> oneshot::Receiver<()> {
         let (_gone, gone) = oneshot::channel();
         self.is_unclaimed.set(false);
-        self.open
-            .borrow_mut()
-            .insert(id, Open { is_answered: false, queued_heads: 0, awaits_heads: None, _gone });
+        self.open.borrow_mut().insert(
+            id,
+            Open {
+                is_answered: false,
+                has_final_head: false,
+                is_owed_a_head: false,
+                queued_heads: 0,
+                awaits_heads: None,
+                _gone,
+            },
+        );
         self.most_open.set(self.most_open.get().max(self.open.borrow().len()));
         self.charge();
         gone
@@ -83,6 +94,20 @@ impl Streams {
 
     pub(super) fn end_upload(&self, id: u32) {
         self.uploads.borrow_mut().remove(&id);
+    }
+
+    /// The request is a write that gets a head however the connection ends.
+    pub(super) fn owe_a_head(&self, id: u32) {
+        if let Some(open) = self.open.borrow_mut().get_mut(&id) {
+            open.is_owed_a_head = true;
+        }
+    }
+
+    /// The last head that was [queued](Self::on_answer) is the response's own.
+    pub(super) fn on_final_head(&self, id: u32) {
+        if let Some(open) = self.open.borrow_mut().get_mut(&id) {
+            open.has_final_head = true;
+        }
     }
 
     /// A head or a reset has been queued for the stream.
@@ -176,11 +201,17 @@ impl Observer for Streams {
             open.queued_heads = open.queued_heads.saturating_sub(1);
             if open.queued_heads == 0 {
                 open.awaits_heads = None;
+                open.is_owed_a_head &= !open.has_final_head;
             }
         }
     }
 
     fn on_end_written(&self, id: u32) {
         self.open.borrow_mut().remove(&id);
+    }
+
+    fn take_unanswered_writes(&self) -> Vec<u32> {
+        let mut open = self.open.borrow_mut();
+        open.extract_if(|_, open| open.is_owed_a_head).map(|(id, _)| id).collect()
     }
 }

@@ -81,7 +81,7 @@ impl Ask {
         let priority = Priority::from_lines(
             head.as_fields().iter().filter(|it| it.name == "priority").map(|it| &it.value),
         );
-        head.profile = Profile::new(b"GET", false, priority);
+        head.profile = Profile::new(larkwire_h3::Effect::Fetch, priority);
         Some(head)
     }
 }

@@ -51,7 +51,7 @@ use super::upload::{Replay, Upload};
 use crate::deadline::after;
 use crate::payment::{self, Handle};
 use crate::whole_writes::declares_stream;
-use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, UploadProgress, semantics};
+use crate::{Body, Error, ErrorKind, HeaderBytes, Outcome, UploadProgress};
 
 /// A body may take so long to upload that it matters to its deadline, if it is longer than this.
 const LONG_BODY_BYTES: u64 = 16 * 1024;
@@ -94,7 +94,7 @@ impl Call {
             None => payments::implicit_handle(&request.head, request.options.is_keyed),
         };
         // Its key may have yet to join its headers.
-        if request.handle.is_some() && !request.profile.is_read() {
+        if request.handle.is_some() && !head::is_query(&request.head) {
             request.profile.effect = larkwire_h3::Effect::Payment;
         }
         if request.options.latest.is_some() && request.handle.is_some() {
@@ -164,9 +164,7 @@ impl Call {
                     may_run_late,
                 })
             }
-            _ if semantics::is_read(*profile, head.uri.query(), head.headers.keys().map(AsRef::as_ref)) => {
-                Kind::Read
-            }
+            _ if profile.is_read() => Kind::Read,
             _ => Kind::Write { may_run_late },
         }
     }

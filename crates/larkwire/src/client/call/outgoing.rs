@@ -82,7 +82,7 @@ impl Outgoing {
         Ok(Self {
             route,
             profile,
-            needs_number: options.latest.is_some() && !head.method.is_safe(),
+            needs_number: options.latest.is_some() && !profile.is_read(),
             head: Arc::new(head),
             body: Upload::default(),
             options,

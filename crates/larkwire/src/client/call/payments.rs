@@ -170,9 +170,9 @@ impl Question {
         debug_assert_eq!(link.kind, PeerKind::Edge);
         let (mut head, body) = Request::new(Body::empty()).into_parts();
         head.method = Query::METHOD;
-        head.uri = self.uri;
+        head.uri = crate::client::authority::root_of(&self.uri);
         head.headers.insert(payment::QUERY, Query::Stamp.into());
-        let profile = crate::semantics::profile(&head.method, &head.headers);
+        let profile = crate::semantics::profile(&head.method, &head.uri, &head.headers);
         let answer = link.send(&head, &Controls::default(), profile, body, self.timeouts).await;
         let answer = answer.map_err(|error| Failure::on(&link, error.with_outcome(Outcome::NotProcessed)))?;
         if Verdict::from_headers(answer.headers()).is_some() {

@@ -90,6 +90,6 @@ async fn pad(context: &Context, link: &Link, direction: Direction, bytes: &Atomi
 
 async fn send(link: &Link, query: Builder) -> Option<Response<Body>> {
     let (head, ()) = query.body(()).ok()?.into_parts();
-    let profile = crate::semantics::profile(&head.method, &head.headers);
+    let profile = crate::semantics::profile(&head.method, &head.uri, &head.headers);
     link.send(&head, &Controls::default(), profile, Body::empty(), Timeouts::default()).await.ok()
 }

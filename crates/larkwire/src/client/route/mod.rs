@@ -171,7 +171,7 @@ impl Route {
 
     /// Decides once what a new request is. Rations, the lines for shed requests and the edge all go by that.
     pub(super) fn classify(&self, now: Instant, head: &Parts) -> (Profile, Option<Guess>) {
-        let profile = crate::semantics::profile(&head.method, &head.headers);
+        let profile = crate::semantics::profile(&head.method, &head.uri, &head.headers);
         if matches!(profile.urgency, Urgency::Stated(_)) {
             return (profile, None);
         }

@@ -225,10 +225,7 @@ impl Sender {
         if sick_notice.is_some() {
             head.headers.insert(SICK, TELL);
         }
-        if head.extensions.get::<crate::message::NoIndexing>().is_some() {
-            // h2 never indexes a path.
-            head.headers.values_mut().for_each(|value| value.set_sensitive(true));
-        }
+        larkwire_runtime::http2::keep_out_of_table(&mut head.headers, &head.extensions);
         let sent = sender.send_request(Request::from_parts(head, ()), body.is_end_stream());
         let (response, mut sending) =
             sent.map_err(|error| match error.reason().is_some() || error.is_io() {

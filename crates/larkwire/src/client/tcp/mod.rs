@@ -171,7 +171,9 @@ impl Tcp {
             Ok::<_, Error>(match &self.version {
                 Version::Http1(http1) => {
                     let request = framing::frame(request).await?;
-                    let connection = http1.place(request.method().is_safe(), &self.dialer).await?;
+                    let is_read =
+                        crate::semantics::is_read(request.method(), request.uri(), request.headers());
+                    let connection = http1.place(is_read, &self.dialer).await?;
                     Either::Left(http1.exchange(connection, request, open))
                 }
                 Version::Http2(http2) => Either::Right(http2.place(open).await?.exchange(

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use http::HeaderMap;
 use http::header::CONTENT_LENGTH;
 use http_body::{Body as _, Frame, SizeHint};
+use larkwire_runtime::last_piece::held_until_the_end;
 
 use crate::{Body, Error, ErrorKind, Outcome, semantics};
 
@@ -15,7 +16,7 @@ pub(super) fn held_to_its_length(source: Body, headers: &HeaderMap) -> Body {
     let hinted = source.size_hint().exact();
     match hinted.or_else(|| headers.get(CONTENT_LENGTH).and_then(semantics::number)) {
         Some(left) if source.as_bytes().is_none() => {
-            Body::new(Declared { source, left, is_hinted: hinted.is_some() })
+            held_until_the_end(Body::new(Declared { source, left, is_hinted: hinted.is_some() }), left)
         }
         _ => source,
     }
