@@ -45,9 +45,14 @@ pub(crate) struct WebClient {
     suspect: Mutex<Option<SocketAddr>>,
 }
 
-struct Connection {
+/// One address of the URL's host.
+struct Found {
     address: SocketAddr,
     looked_up_at: Instant,
+}
+
+struct Connection {
+    peer: Found,
     sender: SendRequest<Full<Bytes>>,
     _driver: AbortOnDropHandle<hyper::Result<()>>,
 }
@@ -129,7 +134,7 @@ impl WebClient {
         headers.insert(USER_AGENT, HeaderValue::from_static(concat!("larkwire/", env!("CARGO_PKG_VERSION"))));
         let idle = self.idle.lock().take();
         if let Some(mut connection) = idle
-            && !connection.has_moved(self.url.addresses()).await
+            && !connection.peer.has_moved(self.url.addresses()).await
             && let Ok(response) = self.exchange(connection, request.clone(), most_bytes).await
         {
             return Ok(response);
@@ -148,7 +153,7 @@ impl WebClient {
         request: Request<Bytes>,
         most_bytes: usize,
     ) -> Result<Response<Bytes>, BoxError> {
-        *self.suspect.lock() = Some(connection.address);
+        *self.suspect.lock() = Some(connection.peer.address);
         connection.sender.ready().await?;
         let (head, body) = connection.sender.send_request(request.map(Full::new)).await?.into_parts();
         let content = Limited::new(body, most_bytes).collect().await?.to_bytes();
@@ -188,12 +193,12 @@ impl WebClient {
         }
         let (sender, driver) = http1::handshake(TokioIo::new(stream)).await?;
         let _driver = AbortOnDropHandle::new(tokio::spawn(driver));
-        Ok(Connection { address, looked_up_at: Instant::now(), sender, _driver })
+        Ok(Connection { peer: Found { address, looked_up_at: Instant::now() }, sender, _driver })
     }
 }
 
-impl Connection {
-    /// Whether its name has lost its address. It asks `lookup` only when that is due.
+impl Found {
+    /// Whether the name has lost this address. It asks `lookup` only when that is due.
     async fn has_moved(&mut self, lookup: impl Future<Output = std::io::Result<Vec<SocketAddr>>>) -> bool {
         if self.looked_up_at.elapsed() < LOOKUP_PERIOD {
             return false;
@@ -223,5 +228,45 @@ async fn first_to_connect<T, F: Future<Output = Result<T, BoxError>>>(
             },
             () = sleep(STAGGER), if untried.len() > 0 => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::*;
+
+    fn address(port: u16) -> SocketAddr {
+        SocketAddr::from(([127, 0, 0, 1], port))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_or_refusing_address_keeps_no_other_from_being_tried() {
+        let connect = async |address: SocketAddr| match address.port() {
+            1 => pending().await,
+            2 => Err("refused".into()),
+            port => Ok(port),
+        };
+        let began = Instant::now();
+        let connecting = first_to_connect([1, 2, 3, 4].map(address).into(), connect);
+        assert_eq!(timeout(STAGGER * 10, connecting).await.unwrap().unwrap(), 3);
+        assert_eq!(began.elapsed(), STAGGER);
+        assert_eq!(first_to_connect(vec![address(2)], connect).await.unwrap_err().to_string(), "refused");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_address_is_given_up_once_its_name_has_lost_it_and_not_while_dns_fails() {
+        let mut found = Found { address: address(1), looked_up_at: Instant::now() };
+        let names = |ports: &[u16]| ready(Ok(ports.iter().copied().map(address).collect()));
+        assert!(!found.has_moved(names(&[2])).await, "no lookup is due");
+        sleep(LOOKUP_PERIOD).await;
+        assert!(!found.has_moved(names(&[2, 1])).await);
+        sleep(LOOKUP_PERIOD).await;
+        assert!(!found.has_moved(pending()).await);
+        sleep(LOOKUP_PERIOD).await;
+        assert!(!found.has_moved(ready(Err(std::io::ErrorKind::NotFound.into()))).await);
+        sleep(LOOKUP_PERIOD).await;
+        assert!(found.has_moved(names(&[2])).await);
     }
 }

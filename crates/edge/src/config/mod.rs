@@ -284,6 +284,21 @@ impl Config {
         BTreeSet::from_iter(names).into_iter().collect()
     }
 
+    /// The ports of the backends that `route` may use, as far as the settings name them.
+    pub(crate) fn backend_ports(&self, route: &RouteConfig) -> Vec<u16> {
+        let canaries = route.settings.canary.iter().map(|canary| canary.pool.as_ref());
+        let pools = canaries.chain(&route.pool).map(|name| &self.pools[name]);
+        let urls = pools.flat_map(|pool| {
+            pool.settings.backends.iter().chain(pool.file.iter().map(|file| &file.backends)).flatten()
+        });
+        let ports = urls.filter_map(|url| match &url.place {
+            Place::At(Address::Tcp(address)) => Some(address.port()),
+            Place::Host(_, port) => Some(*port),
+            Place::At(Address::Unix(_)) | Place::Service(_) => None,
+        });
+        BTreeSet::from_iter(ports).into_iter().collect()
+    }
+
     /// The settings of the routes that take all paths under a prefix.
     pub(crate) fn prefix_routes(&self) -> impl Iterator<Item = &RouteSettings> {
         self.routes.iter().map(|route| &route.settings).filter(|route| route.exact_path.is_none())

@@ -94,7 +94,7 @@ impl Routes {
                 request_headers: rules.steps.request_headers.clone(),
                 methods: rules.steps.methods.clone(),
             };
-            let steps = Steps::new(route, &claim_headers).map(Arc::new);
+            let steps = Steps::new(config, route, &claim_headers).map(Arc::new);
             let with_pool = |pool: &Arc<Pool>, canaries| {
                 Arc::new(Route {
                     rules: rules.clone(),

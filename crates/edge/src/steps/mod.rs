@@ -26,7 +26,7 @@ use self::request::RequestEdits;
 use self::respond::Respond;
 use self::response::ResponseEdits;
 use self::values::Facts;
-use crate::config::{Editable, RouteConfig};
+use crate::config::{Config, Editable, RouteConfig};
 use crate::fields::Fields;
 use crate::head::Head;
 use crate::headers::may_be_read_as;
@@ -69,7 +69,7 @@ pub(crate) enum Maker {
 
 impl Steps {
     /// `None` if there is nothing to do.
-    pub(crate) fn new(route: &RouteConfig, claim_headers: &[Editable]) -> Option<Self> {
+    pub(crate) fn new(config: &Config, route: &RouteConfig, claim_headers: &[Editable]) -> Option<Self> {
         let rules = &route.settings;
         let settings = &rules.steps;
         let steps = Self {
@@ -81,7 +81,7 @@ impl Steps {
             files: route.files.clone().map(Files::new),
             request: settings.request_headers.as_deref().map(RequestEdits::new),
             response: settings.response_headers.as_deref().map(ResponseEdits::new),
-            redirects: Redirects::new(rules),
+            redirects: Redirects::new(rules, config.backend_ports(route)),
         };
         let changes_requests =
             steps.new_prefix.is_some() || steps.request.is_some() || !claim_headers.is_empty();

@@ -543,7 +543,11 @@ async fn every_answer_gets_the_response_headers_but_no_error_becomes_cacheable()
 async fn a_redirect_below_the_new_prefix_gets_the_public_one() {
     let (site, mut backend) =
         Site::with_mock("path = '/api'\nrewrite_prefix = '/v2'\nrewrite_redirects = true").await;
+    let own_port = backend.url.replace("http://127.0.0.1", "https://api.test") + "/v2/a";
     for (made, seen) in [
+        (&*own_port, "/api/a"),
+        ("https://api.test:443/v2/a", "/api/a"),
+        ("https://api.test:444/v2/a", "https://api.test:444/v2/a"),
         ("/v2/a/?b#c", "/api/a/?b#c"),
         ("/v2#c", "/api#c"),
         ("http://API.test:8080/v2/a", "/api/a"),
