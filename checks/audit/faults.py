@@ -316,7 +316,7 @@ class Faults:
             paid = {run["key"].strip('"') for run in runs if run["key"] and not run["refused"]}
             (system.folder / "paid.csv").write_text("".join(f"{key}\n" for key in paid))
             await system.operate("import", system.folder / "paid.csv", "--host=localhost")
-            await system.operate("identity", "--accept-loss")
+            await system.operate("identity", "--accept-loss", "--no-import=*")
 
     async def restore_shard(self) -> None:
         """As docs/runbooks/backups.md says to restore a dump, while the edges stay up."""

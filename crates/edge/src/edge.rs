@@ -14,7 +14,7 @@ use crate::admin;
 use crate::cache::check_purge_list;
 use crate::config::{Config, ConfigError};
 use crate::metrics::Setup;
-use crate::parts::{Parts, ledger_options};
+use crate::parts::{Parts, leave_unused, ledger_options};
 use crate::plain_http::PlainHttp;
 use crate::running::Running;
 use crate::source::Source;
@@ -132,7 +132,22 @@ impl Edge {
             }
             None => Parts::new(&config, None, &[]).await?,
         };
+        let ledger = parts.payments.ledger.clone();
+        let edge = Self::serve(config, parts, offered, asked_at, prepare).await;
+        if edge.is_err() {
+            leave_unused(&ledger).await;
+        }
+        edge
+    }
 
+    async fn serve(
+        config: Config,
+        parts: Parts,
+        offered: Option<Offered>,
+        asked_at: Instant,
+        prepare: fn(),
+    ) -> Result<Self, StartError> {
+        let refused = |error| StartError::TakeOver(config.listen, error);
         let builder = parts.configure_server(&config);
         let (listener, admin, mut arrival) = match offered {
             None => (builder.bind(config.listen), None, None),

@@ -54,7 +54,11 @@ impl Parts {
         let disk = Arc::new(disk.map_err(|error| StartError::Spool(config.spool_dir.clone(), error))?);
         let ledger = open_ledger(config, testimony).await?;
         let ledger = ledger.in_zone(settings.zone.as_deref()).in_region(settings.region.as_deref());
-        let terms = Terms::new(ledger.clone(), config)?;
+        let terms = Terms::new(ledger.clone(), config);
+        if terms.is_err() {
+            leave_unused(&ledger).await;
+        }
+        let terms = terms?;
         let payments = Arc::new(Payments::new(ledger, terms, settings, metrics.clone()));
         let parts = Self {
             workers: (0..settings.worker_count()).map(|_| Arc::default()).collect(),
@@ -211,6 +215,13 @@ async fn open_ledger(config: &Config, testimony: Option<Vec<Vec<u8>>>) -> Result
     }
     let start = larkwire_ledger::Start { witnesses, elder: testimony, is_unnamed: !config.names_ledger };
     Ok(Ledger::open_with(&config.ledger, ledger_options(config), &start).await?)
+}
+
+/// For a start that fails. A SQLite ledger that stays open would count as having ended uncleanly.
+pub(crate) async fn leave_unused(ledger: &Ledger) {
+    if ledger.is_available() {
+        _ = ledger.close().await;
+    }
 }
 
 pub(crate) fn ledger_options(config: &Config) -> larkwire_ledger::Options {

@@ -12,10 +12,36 @@ use tokio::time::sleep;
 
 use crate::Error;
 use crate::charter::{Charter, Format3};
-use crate::clock::{MAX_LEAD, SILENCE};
+use crate::clock::{HEARTBEAT, MAX_LEAD, SILENCE};
 use crate::shards::Stores;
 
 const POLL: Duration = Duration::from_millis(100);
+
+/// Whether an edge of 0.4.0 or 0.5.0 is at work, so that a [migration](crate::migrate) would leave its payments in doubt. It
+/// watches for a few heartbeats if one was lately, and finds none on a ledger of format 1.
+pub async fn has_an_earlier_edge(location: &str) -> Result<bool, Error> {
+    // The migration says what is wrong with a ledger that cannot be opened.
+    let Ok(mut stores) = Stores::open_whole(location).await else { return Ok(false) };
+    if stores.charter()?.format_3.is_some() {
+        return Ok(false);
+    }
+    let mut lately = Vec::new();
+    for shard in stores.shards() {
+        let runs = stores.earlier_runs(shard).await?;
+        if !stores.view(shard).caught_up().is_silent(Some(runs.last_heard)) {
+            lately.push((shard, runs.batches));
+        }
+    }
+    if !lately.is_empty() {
+        sleep(3 * HEARTBEAT).await;
+    }
+    for (shard, batches) in lately {
+        if stores.earlier_runs(shard).await?.batches > batches {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
 
 /// Returns false if an earlier run had come as far as the charter.
 pub(crate) async fn upgrade(stores: &mut Stores) -> Result<bool, Error> {

@@ -87,6 +87,7 @@ pub use clock::Stamp;
 pub use decision::{Decision, Origin, Reclaim, Status};
 pub use error::Error;
 pub use format1::{Migrated, Migration, migrate};
+pub use format2::has_an_earlier_edge;
 pub use key::{Key, KeyError};
 pub use ledger::Ledger;
 pub use options::Options;

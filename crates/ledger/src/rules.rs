@@ -6,7 +6,7 @@ use larkwire_runtime::payment::drawn_at;
 
 use crate::charter::Scope;
 use crate::claim::Doubt;
-use crate::clock::{MAX_LEAD, View};
+use crate::clock::View;
 use crate::key::KeyId;
 use crate::pin::Pin;
 use crate::record::{self, ClaimRecord, SettledRecord, Stored};
@@ -220,9 +220,9 @@ impl Finding {
 }
 
 /// The earliest date for a result. It then expires only once the horizon has passed its stamp.
-pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64) -> i64 {
+pub(crate) fn earliest_date(stamp: Option<Stamp>, now: i64, latest_stamp: i64) -> i64 {
     match Safeguard::LateDate.holds() {
-        true => stamp.map_or(now, |stamp| stamp.millis().clamp(now, now + MAX_LEAD)),
+        true => stamp.map_or(now, |stamp| stamp.millis().clamp(now, latest_stamp)),
         false => 0,
     }
 }

@@ -248,7 +248,7 @@ impl Resolve {
             )
         };
         ensure!(
-            self.body.is_none() || !may_be_anothers(claim) || matches!(self.claim, Some(Name::Attempt(_))),
+            self.body.is_none() || !claim.may_be_anothers() || matches!(self.claim, Some(Name::Attempt(_))),
             "the claim on {key} may have come back with a backup, and another caller may have paid with that key since; \
              give the `larkwire-attempt` of the backend's record with --attempt, or settle it without a body"
         );
@@ -270,11 +270,6 @@ impl Resolve {
         let body = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?.into();
         ran_with(Response { status, headers: self.header.clone(), body })
     }
-}
-
-/// Whether a run of the claim's key may be another caller's. Only the attempt then shows that it is the claim's own.
-pub(super) fn may_be_anothers(claim: &Unsettled) -> bool {
-    claim.may_be_restored && claim.key.user().is_none()
 }
 
 pub(super) fn ran_with(response: Response) -> anyhow::Result<Resolution> {

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 use larkwire_ledger::operator::{Resolution, Unsettled};
 use larkwire_ledger::{AttemptId, Response};
 
-use super::doubts::{is_spelling, may_be_anothers, printable};
+use super::doubts::{is_spelling, printable};
 use super::records::{Record, Says, meanings_of_user};
 
 const BOTH: &str =
@@ -116,7 +116,7 @@ impl Evidence {
             (Scope::Unnamed, Some(_), _) => self.may_have_run = Some(NO_SCOPE),
             (Scope::Same, Some(_), Some(_)) => self.may_have_run = Some(OTHER_ATTEMPT),
             (Scope::Same, Some(outcome), None)
-                if may_be_anothers(claim)
+                if claim.may_be_anothers()
                     && (record.user.is_some() || matches!(outcome, Resolution::Ran(_))) =>
             {
                 self.may_have_run = Some(RESTORED);

@@ -33,6 +33,9 @@ pub(super) enum Command {
         /// State that no payment which the ledger has lost, as in a restore, will be retried. One that is then runs twice
         #[arg(long)]
         accept_loss: bool,
+        /// Go ahead although an edge of 0.4.0 or 0.5.0 is at work. Its running payments fall into doubt
+        #[arg(long)]
+        shut_out: bool,
         /// Only say what would be assumed for lack of those two statements
         #[arg(long)]
         dry_run: bool,
@@ -69,7 +72,7 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
             let json = json!({ "ledger": operator.name(), "created": is_new });
             Ok(vec![Line { json, text: format!("{verb} {}.", operator.name()) }])
         }
-        Command::Migrate { scopes, first_is_backup, no_earlier_release, accept_loss, dry_run } => {
+        Command::Migrate { scopes, first_is_backup, no_earlier_release, accept_loss, shut_out, dry_run } => {
             let migration =
                 Migration { per_user: scopes.per_user, first_is_backup, no_earlier_release, accept_loss };
             let assumptions = migration.assumptions(location).await?;
@@ -78,6 +81,11 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
                 let text = format!("Assumptions: {}. Nothing was changed.", assumptions.len());
                 return Ok(vec![Line { json: json!({ "assumptions": assumptions }), text }]);
             }
+            ensure!(
+                shut_out || !larkwire_ledger::has_an_earlier_edge(location).await?,
+                "an edge of 0.5.0 or earlier is still at work on this ledger, and its payments would fall into doubt; upgrade \
+                 or stop it, or add --shut-out"
+            );
             migrate(location, &migration).await
         }
         Command::Scope(scopes) => {

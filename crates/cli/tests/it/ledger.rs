@@ -189,3 +189,18 @@ async fn claim(ledger: &Ledger, attempt: &Attempt) -> Claim {
         Decision::Refused(status) => panic!("{status:?}"),
     }
 }
+
+#[tokio::test]
+async fn a_start_that_fails_leaves_a_clean_stop_clean() {
+    let (_folder, stage) = crate::stage();
+    let taken = std::net::TcpListener::bind(crate::ANY_PORT).unwrap();
+    let (address, file) = (taken.local_addr().unwrap(), stage.file("ledger.db"));
+    let mut edge = stage.edge(&address.to_string(), address, &file);
+    let output = edge.output().await.unwrap();
+    assert!(crate::text(&output.stderr).contains("cannot listen"), "{output:?}");
+    let notes =
+        rusqlite::Connection::open(file)
+            .unwrap()
+            .query_row("SELECT count(*) FROM in_use", [], |row| row.get(0));
+    assert_eq!(notes, Ok(0));
+}

@@ -100,7 +100,9 @@ async fn the_runbook_replaces_a_regions_shards_under_running_edges() {
     let admins = Vec::from_iter(edges.iter().map(|edge| edge.addresses()[1].to_string()));
     let follow = async |number| {
         let mut shell = Command::new("sh");
-        shell.args(["-ec", &step(number)]).current_dir(stage.file("")).kill_on_drop(true);
+        // Larkwire's client pays at the edges' address, which has had only dated keys.
+        let script = step(number).replace("--accept-loss", "--accept-loss --no-import 127.0.0.1");
+        shell.args(["-ec", &script]).current_dir(stage.file("")).kill_on_drop(true);
         shell.env("PATH", format!("{}:{}", program.display(), std::env::var("PATH").unwrap()));
         shell.envs([("LARKWIRE_LEDGER", &*list), ("NEW_LIST", &new_list), ("EDGES", &admins.join(" "))]);
         let output = shell.env("HOST", "localhost").env("no_proxy", "*").output().await.unwrap();

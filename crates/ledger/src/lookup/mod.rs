@@ -153,7 +153,8 @@ impl<'a> Lookup<'a> {
     }
 
     fn bid<'b>(&'b self, payment: &'b Payment, reclaim: Reclaim) -> Bid<'b> {
-        let not_before = rules::earliest_date(self.attempt.stamp, self.layout.now());
+        let not_before =
+            rules::earliest_date(self.attempt.stamp, self.layout.now(), self.layout.latest_stamp());
         let is_deduplicated = reclaim == Reclaim::InDoubt;
         let may_be_imported = self
             .attempt

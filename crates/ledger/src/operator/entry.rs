@@ -51,8 +51,8 @@ pub struct Unsettled {
     pub reclaimed: bool,
     /// Whether it is from before the migration, so that no retry takes it over.
     pub is_old: bool,
-    /// Whether it may have come back with a backup. It may have ended since, and its key may have run for another caller.
-    pub may_be_restored: bool,
+    /// Whether it may have come back with a backup, and so may have ended since.
+    may_be_restored: bool,
     /// Whether the ledger's format can hold an operator's response.
     takes_a_response: bool,
     pub(super) shard: usize,
@@ -251,6 +251,12 @@ impl Unsettled {
     /// The same for `larkwire-payment`.
     pub fn payment(&self) -> PaymentId {
         PaymentId::new(self.address)
+    }
+
+    /// Whether a run of its key may be another caller's, since it may have come back with a backup. A record is then its
+    /// own only if it names its [attempt](Self::attempt).
+    pub fn may_be_anothers(&self) -> bool {
+        self.may_be_restored && self.key.user().is_none()
     }
 
     /// Whether [`Operator::resolve`](super::Operator::resolve) would take `resolution`.

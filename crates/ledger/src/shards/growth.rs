@@ -121,6 +121,12 @@ impl Growth {
         }
         stores.publish().await?;
         stores.check_places_but(&unseated)?;
+        // Until the migration, any edge may go back to 0.5.0.
+        if charter.format_3.is_none() {
+            for &shard in &unseated {
+                stores.admit_format_2(shard).await?;
+            }
+        }
         let now = stores.layout()?.now();
         for shard in newcomers {
             stores.bring_in_step(shard, now).await?;

@@ -115,6 +115,14 @@ impl Layout {
             .unwrap_or(0)
     }
 
+    /// No stamp of this ledger's is later. A shard that was down stays behind for good, so one that is out of reach may be
+    /// far ahead of the others. But no shard's clock outruns real time.
+    pub(crate) fn latest_stamp(&self) -> i64 {
+        let views = (0..self.stores.len()).filter_map(|shard| self.view(shard));
+        let wall = if self.stores.len() > 1 { views.map(|view| view.wall).max() } else { None };
+        self.now().max(wall.unwrap_or(0)) + MAX_LEAD
+    }
+
     /// Whether the shard had lost nothing since the charter was written, when it last answered.
     pub(crate) fn is_intact(&self, shard: usize) -> bool {
         self.view(shard).is_some_and(|view| self.charter().seats(shard, view.identity))

@@ -64,8 +64,10 @@ impl From<Error> for Halt {
 impl Shards {
     pub(crate) async fn open(location: &str, options: Options, start: &Start) -> Result<Self, Error> {
         let drive = async |(shard, location)| {
-            let keeper = Keeper::new(location, shard, start.witnesses.clone(), start.elder.as_deref())?;
-            Driver::start(Session::for_edge(location)?, keeper, options).await
+            let session = Session::for_edge(location)?;
+            let keeper =
+                Keeper::new(location, &session, shard, start.witnesses.clone(), start.elder.as_deref())?;
+            Driver::start(session, keeper, options).await
         };
         let drivers = try_join_all(shard_locations(location)?.into_iter().enumerate().map(drive)).await?;
         let shards = Self {

@@ -11,7 +11,9 @@ use crate::clock::{Clock, MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::recovery::{Recovery, Waiver};
 use crate::safeguard::Safeguard;
-use crate::store::{Day, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations};
+use crate::store::{
+    Day, EarlierRuns, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations,
+};
 use crate::{Error, record, signs};
 
 const NOTES_IN_A_BATCH: usize = 512;
@@ -136,6 +138,16 @@ impl Stores {
     /// See [`Session::upgrade`].
     pub(crate) async fn upgrade(&mut self, shard: usize) -> Result<i64, Error> {
         self.sessions[shard].upgrade().await
+    }
+
+    /// See [`Session::admit_format_2`].
+    pub(super) async fn admit_format_2(&mut self, shard: usize) -> Result<(), Error> {
+        self.sessions[shard].admit_format_2().await
+    }
+
+    /// See [`Session::earlier_runs`].
+    pub(crate) async fn earlier_runs(&mut self, shard: usize) -> Result<EarlierRuns, Error> {
+        self.sessions[shard].earlier_runs().await
     }
 
     /// Commits `ops` on every shard, and returns their views.

@@ -91,7 +91,7 @@ impl Past {
                 let is_current = identity == layout.identity_with(shard, view);
                 let is_in_charter = charter.has_lost_nothing_since(identity, self.slot);
                 let is_honoured = is_current || is_in_charter && (is_intact || !Safeguard::Intact.holds());
-                let is_ahead = millis > layout.now().max(view.clock.now) + MAX_LEAD;
+                let is_ahead = millis > layout.latest_stamp().max(view.clock.now + MAX_LEAD);
                 if is_ahead || !is_honoured && Safeguard::Identity.holds() {
                     Some(Standing::Lost)
                 } else if millis < horizon && Safeguard::Horizon.holds() {

@@ -11,6 +11,7 @@
 //!   commits. The batch then changes the store's identity, and has it refuse undated keys.
 //! - **Heartbeat.** It tells running claims from those in doubt.
 
+mod absence;
 mod batch;
 mod location;
 pub(crate) mod postgres;
@@ -53,6 +54,9 @@ pub(crate) struct Session {
     store: Store,
     header: Header,
     last: Option<Seen>,
+    /// When an edge sent the last batch that was confirmed. Operators keep no such time.
+    confirmed_at: Option<Moment>,
+    is_an_edges: bool,
 }
 
 /// A store as one batch left it.
@@ -97,6 +101,12 @@ pub(crate) struct Upgrade {
     last_unnoted: i64,
 }
 
+/// What a store has of the programs that a migration would shut out.
+pub(crate) struct EarlierRuns {
+    pub(crate) batches: i64,
+    pub(crate) last_heard: i64,
+}
+
 enum Store {
     Sqlite(sqlite::Sqlite),
     Postgres(Box<postgres::Postgres>),
@@ -127,9 +137,11 @@ impl Session {
 
     fn with(location: &str, if_missing: IfMissing, client: postgres::Client) -> Result<Self, Error> {
         let header = Header { run: new_run(), ..Header::default() };
+        let is_an_edges = client == postgres::Client::Edge;
+        let with = |store| Self { store, header, last: None, confirmed_at: None, is_an_edges };
         #[cfg(any(test, feature = "simulation"))]
         if let Some(link) = simulated::Link::find(location, if_missing) {
-            return Ok(Self { store: Store::Simulated(link), header, last: None });
+            return Ok(with(Store::Simulated(link)));
         }
         check_one_location(location)?;
         let store = if !is_file(location) {
@@ -137,7 +149,7 @@ impl Session {
         } else {
             Store::Sqlite(sqlite::Sqlite::new(Path::new(location), if_missing)?)
         };
-        Ok(Self { store, header, last: None })
+        Ok(with(store))
     }
 
     /// Applies `ops`: those on one key in order, and then all others in order. After an error they may or may not have
@@ -150,20 +162,28 @@ impl Session {
     /// The first half of [`commit`](Self::commit). It returns once another batch may follow, which on
     /// PostgreSQL is before the reply.
     pub(crate) async fn send(&mut self, ops: Vec<Op>) -> impl Future<Output = Reply> + Unpin + use<> {
+        let returned = if self.has_been_away() { self.hear_announcements().await } else { Ok(()) };
         self.header.sequence += 1;
         self.header.spare_identity = random::identity();
         let header = self.header;
         self.header.follows = true;
         let sent = Moment::now();
-        let pending = match &mut self.store {
+        let pending = match returned {
+            Ok(()) => self.transmit(header, ops).await,
+            Err(error) => ready(Err(error)).boxed(),
+        };
+        pending.map(move |answer| Reply { header, sent, answer })
+    }
+
+    async fn transmit(&mut self, header: Header, ops: Vec<Op>) -> Pending {
+        match &mut self.store {
             Store::Sqlite(store) => ready(store.commit(&header, &ops)).boxed(),
             Store::Postgres(store) => {
                 store.send(Batch { header, ops }).await.unwrap_or_else(|error| ready(Err(error)).boxed())
             }
             #[cfg(any(test, feature = "simulation"))]
             Store::Simulated(link) => link.send(header, ops),
-        };
-        pending.map(move |answer| Reply { header, sent, answer })
+        }
     }
 
     /// The second half. Give it the replies in order, and after an error drop those that are outstanding.
@@ -174,6 +194,9 @@ impl Session {
         let result = answer.and_then(|answer| self.learn(&header, answer));
         if result.is_err() || header.sequence == self.header.sequence {
             self.header.follows = false;
+        }
+        if result.is_ok() && self.is_an_edges {
+            self.confirmed_at = Some(sent);
         }
         match (&result, &mut self.store) {
             (Ok((seen, _)), Store::Postgres(store)) => store.note_commit(seen.batch, sent),
@@ -243,6 +266,33 @@ impl Session {
                 return Ok(last_unnoted);
             }
         }
+    }
+
+    /// Lets the programs of format 2 use a new store, until it is [upgraded](Self::upgrade).
+    pub(crate) async fn admit_format_2(&mut self) -> Result<(), Error> {
+        if let Store::Postgres(store) = &mut self.store { store.admit_format_2().await } else { Ok(()) }
+    }
+
+    /// How far the runs of programs that know no format 3 have got.
+    pub(crate) async fn earlier_runs(&mut self) -> Result<EarlierRuns, Error> {
+        let query = |runs| {
+            format!(
+                "SELECT CAST(coalesce(sum(sequence), 0) AS bigint), coalesce(max(heard), 0) FROM {runs}
+                 WHERE id & {RUN_MARK} <> {KNOWS_FORMAT_3}"
+            )
+        };
+        let (batches, last_heard) = match &mut self.store {
+            Store::Sqlite(store) => {
+                store.with_connection(|db| db.query_row(&query("runs"), [], |row| row.try_into()))?
+            }
+            Store::Postgres(store) => {
+                let row = store.query_row(&query("larkwire.runs")).await?;
+                (row.get(0), row.get(1))
+            }
+            #[cfg(any(test, feature = "simulation"))]
+            Store::Simulated(_) => (0, 0),
+        };
+        Ok(EarlierRuns { batches, last_heard })
     }
 
     /// Has an operator's next batch take a server at an unknown address for a copy, as an edge's does.

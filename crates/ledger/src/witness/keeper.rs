@@ -6,6 +6,7 @@ use std::{fs, io};
 use parking_lot::Mutex;
 
 use super::folder::{Found, Own};
+use super::scribe::Scribe;
 use super::verdict::{Hearing, Verdict};
 use super::{Witness, WitnessFolder};
 use crate::charter::Charter;
@@ -19,7 +20,7 @@ pub(crate) struct Keeper {
     /// The elder's, if this edge is an heir.
     inherited: Option<Vec<Witness>>,
     testimony: Testimony,
-    own: Option<Own>,
+    own: Scribe<Option<Own>>,
     has_warned: bool,
 }
 
@@ -34,6 +35,7 @@ impl Keeper {
     /// For the store at `location`, which is listed as `shard`.
     pub(crate) fn new(
         location: &str,
+        session: &Session,
         shard: usize,
         folder: Option<WitnessFolder>,
         elder: Option<&[Vec<u8>]>,
@@ -51,7 +53,12 @@ impl Keeper {
         }
         let witnesses = Arc::new(Mutex::new(inherited.clone().unwrap_or_default()));
         let testimony = Testimony { place: place.clone(), witnesses };
-        Ok(Self { place, folder, inherited, testimony, own: None, has_warned: false })
+        let own = match folder.is_none() || session.is_simulated() {
+            true => Scribe::Inline(None),
+            false => Scribe::on_a_thread(None)
+                .map_err(|error| Error::Unusable(format!("cannot start its thread: {error}")))?,
+        };
+        Ok(Self { place, folder, inherited, testimony, own, has_warned: false })
     }
 
     pub(crate) fn testimony(&self) -> Testimony {
@@ -143,37 +150,41 @@ impl Keeper {
         let Some(witness) = Witness::new(&self.place, seen, past) else { return };
         *witnesses = vec![witness.clone()];
         drop(witnesses);
-        match self.write(&witness) {
+        match self.write(witness) {
             Ok(()) => self.has_warned = false,
             Err(error) => self.warn(&error),
         }
     }
 
-    fn write(&mut self, witness: &Witness) -> io::Result<()> {
-        let Some(folder) = &self.folder else { return Ok(()) };
-        // Another ledger has come under this edge, whose batch has told it of the loss.
-        if let Some(former) = self.own.take_if(|own| own.ledger != witness.ledger) {
-            _ = fs::remove_file(former.path);
-        }
-        match &mut self.own {
-            Some(own) => own.write(witness),
-            none => none.insert(folder.create(witness)?).write(witness),
-        }
+    fn write(&mut self, witness: Witness) -> io::Result<()> {
+        let Some(folder) = self.folder.clone() else { return Ok(()) };
+        self.own.write(move |own| {
+            // Another ledger has come under this edge, whose batch has told it of the loss.
+            if let Some(former) = own.take_if(|own| own.ledger != witness.ledger) {
+                _ = fs::remove_file(former.path);
+            }
+            match own {
+                Some(own) => own.write(&witness),
+                none => none.insert(folder.create(&witness)?).write(&witness),
+            }
+        })
     }
 
     /// Removes the files that this edge's own now speaks for. One of another place stays, to guard that.
-    fn supersede(&self, mut found: Vec<Found>) {
+    fn supersede(&mut self, mut found: Vec<Found>) {
         found.retain(|file| file.is_final && file.witness.place == self.place);
-        if let Some(own) = &self.own
-            && !found.is_empty()
-            && !self.has_warned
-            && own.file.sync_all().is_ok()
-        {
+        if found.is_empty() || self.has_warned {
+            return;
+        }
+        // A file that stays is only checked again.
+        _ = self.own.write(move |own| {
+            let Some(own) = own else { return Ok(()) };
+            own.file.sync_all()?;
             for file in found {
-                // One that stays is only checked again.
                 _ = fs::remove_file(file.path);
             }
-        }
+            Ok(())
+        });
     }
 
     fn find(&mut self, ledger: Option<i64>) -> Vec<Found> {

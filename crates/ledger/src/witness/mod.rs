@@ -5,6 +5,7 @@
 
 mod folder;
 mod keeper;
+mod scribe;
 mod verdict;
 
 use serde::{Deserialize, Serialize};

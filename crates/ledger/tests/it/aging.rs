@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use larkwire_ledger::operator::Operator;
-use larkwire_ledger::{Attempt, Growth, Options};
+use larkwire_ledger::{Attempt, Growth, Ledger, Options};
+use larkwire_runtime::payment::Slots;
 
 use crate::support::*;
 
 on_shards!(
+    a_shard_that_is_behind_takes_the_stamps_of_one_that_is_out_of_reach,
     a_shard_restored_from_an_old_backup_goes_on_refusing_lost_keys,
     a_backup_from_long_before_a_spread_refuses_lost_keys,
     a_shard_that_has_been_down_keeps_its_keys_and_takes_the_others_stamps,
@@ -32,6 +34,23 @@ async fn a_shard_restored_from_an_old_backup_goes_on_refusing_lost_keys(store: f
     until("it has caught up", async || stores[0].now().await - stores[1].now().await < DAY).await;
     stores[1].upkeep().await;
     assert!((1..attempts.len()).contains(&replays(&edge, &attempts).await));
+}
+
+async fn a_shard_that_is_behind_takes_the_stamps_of_one_that_is_out_of_reach(store: fn() -> Store) {
+    let stores = [store(), store()];
+    let location = listed(&stores);
+    init(&location).await;
+    stores[0].execute(&format!("UPDATE ledger SET now = now - {}", 3 * DAY)).await.unwrap();
+    let edge = open(&location).await;
+    let stamp = edge.stamp();
+    edge.close().await.unwrap();
+    stores[1].refuse("INSERT", "runs").await;
+    let edge = Ledger::open(&location, options()).await.unwrap();
+    until("one shard answers", async || edge.shards_available() == [true, false]).await;
+    let handle = many("stored").into_iter().find(|it| Slots::of(it.key.text()) < 512).unwrap();
+    pay(&edge, &Attempt { stamp, ..handle }).await;
+    let date = stores[0].number("SELECT settled_at FROM results").await;
+    assert!(date / 1000 >= stamp.unwrap().time.cast_signed(), "it would expire before its stamp does");
 }
 
 async fn a_backup_from_long_before_a_spread_refuses_lost_keys(store: fn() -> Store) {

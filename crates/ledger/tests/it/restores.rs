@@ -330,3 +330,29 @@ async fn edges_honour_each_others_stamps_whether_or_not_they_reach_a_shard_that_
         }
     }
 }
+
+#[tokio::test]
+async fn a_returning_edge_declares_no_loss_that_was_announced_after_its_last_commit() {
+    for is_announced in [true, false] {
+        let store = Store::sqlite();
+        let location = store.location();
+        init(&location).await;
+        store.back_up();
+        let edge = open(&location).await;
+        pay(&edge, &attempt("lost")).await;
+        let run = edge.reading()[0];
+        let shut = format!(
+            "CREATE TRIGGER away BEFORE INSERT ON runs WHEN NEW.id = {run} BEGIN SELECT RAISE(ABORT, 'away'); END"
+        );
+        store.execute(&shut).await.unwrap();
+        rusqlite::Connection::open(store.backup_file()).unwrap().execute_batch(&shut).unwrap();
+        store.restore();
+        if is_announced {
+            Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(11)).await;
+        store.execute("DROP TRIGGER away").await.unwrap();
+        let expected = if is_announced { Status::Absent } else { Status::MayBeLost };
+        assert_eq!(edge.status(&attempt("new")).await, Ok(expected));
+    }
+}

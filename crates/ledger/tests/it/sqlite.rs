@@ -149,6 +149,34 @@ async fn a_full_disk_refuses_claims_and_stores_the_response_once_there_is_room()
     pay(&ledger, &attempt("new")).await;
 }
 
+#[tokio::test]
+#[ignore = "needs root; run crates/ledger/cluster/test.sh"]
+async fn a_disk_with_no_inodes_left_stops_only_payments() {
+    let (folder, path) = sqlite_file();
+    let run = |words: &[&str]| {
+        assert!(
+            std::process::Command::new(words[0])
+                .args(&words[1..])
+                .arg(folder.path())
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    run(&["mount", "-t", "tmpfs", "-o", "size=8m,nr_inodes=30", "tmpfs"]);
+    open(&path).await.close().await.unwrap();
+    let fillers =
+        (0..).take_while(|n| fs::write(folder.path().join(format!("filler-{n}")), "").is_ok()).count();
+    let opened = Ledger::open(&path, options()).await;
+    let was_available = opened.as_ref().is_ok_and(Ledger::is_available);
+    (0..fillers).for_each(|n| fs::remove_file(folder.path().join(format!("filler-{n}"))).unwrap());
+    if let Ok(ledger) = &opened {
+        pay(ledger, &attempt("new")).await;
+    }
+    run(&["umount", "--lazy"]);
+    assert!(opened.is_ok() && !was_available, "{opened:?}");
+}
+
 pub(crate) async fn assert_unusable(location: &str, cause: &str) {
     let error = Ledger::open(location, options()).await.unwrap_err();
     assert!(matches!(&error, Error::Unusable(reason) if reason.contains(cause)), "{location}: {error}");

@@ -1,11 +1,11 @@
-//! The operator's commands. The operator follows the manual, and states only what is true.
+//! The operator's commands. The operator states only what is true, but can slip where a command has to refuse.
 
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use larkwire_ledger::operator::{self, Resolution, State, Unsettled};
-use larkwire_ledger::{Error, Growth};
+use larkwire_ledger::operator::{self, Resolution, State, Unsettled, Waiver};
+use larkwire_ledger::{Error, Growth, Key};
 use tokio::sync::{Mutex, oneshot};
 use tokio::time::sleep;
 
@@ -69,11 +69,18 @@ impl Operator {
                     .then_some(edge);
                 let subject = payment::subject_of(&doubt.key);
                 let resolution = match payment::look_up(&doubt.key) {
+                    // The commands refuse such a response.
+                    payment::Finding::Ran(_)
+                        if doubt.may_be_anothers() && !payment::has_charged(doubt.attempt()) =>
+                    {
+                        Resolution::RanUnstored(200)
+                    }
                     payment::Finding::Ran(response) => Resolution::Ran(response),
                     payment::Finding::DidNotRun => Resolution::DidNotRun { dead_edge },
                     payment::Finding::MayYetRun => continue,
                 };
-                let what = if matches!(resolution, Resolution::Ran(_)) { "ran" } else { "did not run" };
+                let what =
+                    if matches!(resolution, Resolution::DidNotRun { .. }) { "did not run" } else { "ran" };
                 note!(
                     subject,
                     "finds the claim of process {edge} {:?}, and says that it {what}",
@@ -209,6 +216,9 @@ impl Operator {
     /// Imports the keys that may have been paid, and lets other undated keys run again.
     async fn accept_loss(&self) {
         let shards = &listed();
+        if one_in(3) {
+            self.accept_too_soon(one_in(2)).await;
+        }
         let import = async |location: String| {
             let mut operator = operator::Operator::open(&location).await?;
             let mut paid = operator.paid_keys()?;
@@ -218,6 +228,26 @@ impl Operator {
         self.insist("import", shards, import).await;
         let accept = async |location: String| operator::Operator::open(&location).await?.accept_loss().await;
         self.insist("identity --accept-loss", shards, accept).await;
+    }
+
+    /// Forgets the import, or makes it under a backend's own name. Lost keys run again unless the ledger refuses.
+    async fn accept_too_soon(&self, imports: bool) {
+        let slip = async move |location: String| {
+            let mut operator = operator::Operator::open(&location).await?;
+            if imports {
+                let mut paid = operator.paid_keys()?;
+                let misfiled = |key: &Key| Key::new("api.internal", key.user(), key.text());
+                for key in payment::export().iter().flat_map(misfiled) {
+                    paid.add(&key).expect("the host is shared");
+                }
+                operator.import(paid).await?;
+            }
+            operator.accept_imported_loss(&Waiver::Hosts(Vec::new())).await
+        };
+        let accepted = self.command(&listed(), slip).await;
+        note!(WORLD, "`identity --accept-loss` with no sound import has given {accepted:?}");
+        check!(WORLD, !matches!(accepted, Some(Ok(_))), "a loss was accepted with no sound import");
+        story::count("the operator accepts a loss too soon");
     }
 
     /// Runs a command in a process of its own, on so many stores. It gives nothing if that is killed.

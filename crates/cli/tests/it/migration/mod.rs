@@ -64,6 +64,8 @@ async fn migrate_under_load(stores: Stores) {
     rig.held.hold("caught");
     let mut caught = rig.payment(Old, LATE, Order::shared("caught")).spawn().unwrap();
     rig.held.wait_for("caught").await;
+    let refusal = rig.command(New, "migrate").output().await.unwrap();
+    assert!(text(&refusal.stderr).contains("still at work"), "{refusal:?}");
     for (step, name) in Step::all(&rig).into_iter().zip(["a", "b", "c", "d", "e", "f"]) {
         step.stop_at(&rig).await;
         assert_eq!(rig.pay(New, EARLY, Order::shared(name)).await, Ended::Paid, "{step:?}");
@@ -125,6 +127,33 @@ async fn migrate_under_load(stores: Stores) {
     assert!(unpaid.len() as u64 <= doubts_of_the_load, "{unpaid:?}\n{doubts:?}");
 }
 
+#[tokio::test]
+#[ignore = "needs the released 0.5.0 and PostgreSQL"]
+async fn a_shard_that_joins_before_the_migration_serves_0_5_0() {
+    let ((_folder, stage), server) = (crate::stage(), crate::postgres::Postgres::start(&[]));
+    let [first, second] = crate::databases(&server, ["a", "b"]).await;
+    let both = format!("{first} {second}");
+    let old = std::env::var("LARKWIRE_0_5_0").unwrap();
+    let new = env!("CARGO_BIN_EXE_larkwire");
+    for (program, verb, stores, succeeds) in [
+        (&*old, "init", &first, true),
+        (new, "join", &both, true),
+        (&*old, "shards", &both, true),
+        (new, "migrate", &both, true),
+        (&*old, "shards", &second, false),
+    ] {
+        let mut command = tokio::process::Command::new(program);
+        let output = command
+            .args(["ledger", verb, "--ledger", stores])
+            .current_dir(stage.file(""))
+            .output()
+            .await
+            .unwrap();
+        assert_eq!(output.status.success(), succeeds, "{verb}: {output:?}");
+        assert_eq!(text(&output.stderr).contains("upgrade larkwire"), !succeeds, "{verb}: {output:?}");
+    }
+}
+
 /// 0.4.0 wrote the same rows as 0.5.0, but no notes, and its runs have no mark.
 #[tokio::test]
 #[ignore = "needs the released 0.5.0"]
@@ -140,7 +169,7 @@ async fn a_handle_that_may_have_met_0_4_0_runs_only_if_no_other_user_has_its_key
     for order in [WAITING, unshared] {
         assert_eq!(rig.try_briefly(New, EARLY, order).await, Ended::Failed);
     }
-    rig.operate(New, "migrate").await;
+    rig.operate(New, "migrate --shut-out").await;
     // An edge that has run since before the migration goes on giving earlier stamps for a second or two.
     rig.restart(EARLY, New).await;
 

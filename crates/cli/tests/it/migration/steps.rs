@@ -44,7 +44,7 @@ impl Step {
             "CREATE TRIGGER stop BEFORE UPDATE ON charter BEGIN SELECT RAISE(ABORT, 'stop'); END",
         )
         .unwrap();
-        assert!(!rig.command(Program::New, "migrate").output().await.unwrap().status.success());
+        assert!(!rig.command(Program::New, "migrate --shut-out").output().await.unwrap().status.success());
         file.execute_batch("DROP TRIGGER stop").unwrap();
         assert_eq!(file.pragma_query_value(None, "user_version", |row| row.get(0)), Ok(3));
     }
@@ -65,7 +65,7 @@ impl Step {
         let state = "SELECT format::text || version FROM larkwire.ledger, larkwire.charter";
         let before: String = store.query_one(state, &[]).await.unwrap().get(0);
         store.batch_execute(&format!("SELECT pg_advisory_lock({lock})")).await.unwrap();
-        let mut migration = rig.command(Program::New, "migrate").spawn().unwrap();
+        let mut migration = rig.command(Program::New, "migrate --shut-out").spawn().unwrap();
         let waiters = "SELECT FROM pg_stat_activity WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))";
         self.until(async || !store.query(waiters, &[]).await.unwrap().is_empty()).await;
         migration.kill().await.unwrap();

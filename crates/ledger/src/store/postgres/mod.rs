@@ -129,6 +129,23 @@ impl Postgres {
         Ok(Upgrade { was_needed, last_unnoted: row.get(1) })
     }
 
+    /// The functions of format 3 serve format 2 as well.
+    pub(super) async fn admit_format_2(&mut self) -> Result<(), Error> {
+        let sql = format!(
+            "DO $admit$ BEGIN
+                {LOCK_SCHEMA};
+                {AS_THE_OWNER};
+                DROP TRIGGER IF EXISTS format_3 ON larkwire.runs;
+                UPDATE larkwire.ledger SET format = {FORMER_FORMAT};
+            END $admit$"
+        );
+        self.servers.connect_to_primary().await?.query(&sql).await.map(drop)
+    }
+
+    pub(super) async fn query_row(&mut self, sql: &str) -> Result<Row, Error> {
+        self.servers.connect_to_primary().await?.query(sql).await?.pop().ok_or(Error::Damaged)
+    }
+
     pub(super) fn site(&self) -> Site {
         self.servers.site.clone()
     }

@@ -45,3 +45,11 @@ pub(super) fn check_is_within_reach(path: &Path) -> io::Result<()> {
     }
     Ok(rustix::fs::access(nearest, rustix::fs::Access::WRITE_OK)?)
 }
+
+/// Whether the disk that holds `path` has run out of inodes, or is read-only. SQLite reports those as it does a wrong path.
+pub(super) fn takes_no_new_file(path: &Path) -> bool {
+    let Ok(disk) = rustix::fs::statvfs(path) else { return false };
+    // Some file systems have no fixed number of inodes, and report none.
+    let is_out_of_inodes = disk.f_files > 0 && disk.f_favail == 0;
+    is_out_of_inodes || disk.f_flag.contains(rustix::fs::StatVfsMountFlags::RDONLY)
+}

@@ -15,7 +15,7 @@ use std::time::Duration;
 use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use rusqlite::{Connection, ErrorCode, OpenFlags, TransactionBehavior, params};
 
-use self::file::{check_has_one_name, check_is_within_reach};
+use self::file::{check_has_one_name, check_is_within_reach, takes_no_new_file};
 use self::home::Home;
 use super::{Answer, FORMAT, Header, IfMissing, KNOWS_FORMAT_3, Op, RUN_MARK, Upgrade};
 use crate::charter::{Charter, Membership};
@@ -25,6 +25,8 @@ use crate::{Error, clock, random, record};
 const APPLICATION_ID: i32 = 0x4c41_524b;
 const LOCK_RETRY: Duration = Duration::from_micros(500);
 const LOCK_RETRIES: i32 = 4000;
+/// A checkpoint keeps writers out while it waits for readers, and a backup reads for minutes.
+const CHECKPOINT_RETRIES: i32 = 100;
 
 pub(crate) struct Sqlite {
     path: PathBuf,
@@ -133,7 +135,7 @@ impl Sqlite {
         };
         open.check_files()?;
         let failed = |error| sqlite_error(&self.path, &error);
-        if open.log_is_suspect && !empty_log(&open.connection).map_err(failed)? {
+        if open.log_is_suspect && !empty_log(&mut open.connection).map_err(failed)? {
             let path = self.path.display();
             return Err(Error::Unavailable(format!(
                 "{path}: after a disk error, a reader keeps the log in use"
@@ -158,7 +160,7 @@ impl Open {
         let failed = |error| sqlite_error(path, &error);
         let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let mut connection = Connection::open_with_flags(path, flags).map_err(failed)?;
-        connection.busy_handler(Some(wait_for_lock)).map_err(failed)?;
+        connection.busy_handler(Some(wait_for_lock::<LOCK_RETRIES>)).map_err(failed)?;
         let format = check_application(path, create_ledger(&mut connection, if_missing).map_err(failed)?)?;
         if if_missing != IfMissing::Ignore {
             super::check_format(format)?;
@@ -171,7 +173,7 @@ impl Open {
         connection.execute_batch(settings).map_err(failed)?;
         // The first process to open the file takes the log as the page cache shows it, a commit whose sync failed
         // included. A reader that prevents this shows that another process was first.
-        empty_log(&connection).map_err(failed)?;
+        empty_log(&mut connection).map_err(failed)?;
         // The side files are made by the first read, beside the file that any links lead to.
         connection.query_row("SELECT count(*) FROM sqlite_schema", [], |_| Ok(())).map_err(failed)?;
         if if_missing != IfMissing::Ignore {
@@ -194,12 +196,12 @@ impl Open {
     }
 
     /// SQLite goes on using a deleted file, where no other edge would see a claim or a lock.
-    fn check_files(&self) -> Result<(), Error> {
+    fn check_files(&mut self) -> Result<(), Error> {
         let Some(gone) = self.files.iter().find(|file| !file.is_in_place()) else { return Ok(()) };
         let [database, log, index] = &self.files;
         if database.is_in_place() && index.is_in_place() && !log.path.exists() {
             // The latest commits are now only in this process's descriptor. If this fails, the next call tries again.
-            let _ = empty_log(&self.connection);
+            let _ = empty_log(&mut self.connection);
         }
         let path = gone.path.display();
         Err(Error::Unusable(format!("{path} was removed or replaced while in use; restart the edge")))
@@ -220,8 +222,12 @@ impl Known {
 /// Writes the log's content into the database, and starts a new log. Returns false if a reader is in the way.
 ///
 /// After a failed sync, Linux goes on showing the pages and never writes them. Only writing them again helps.
-fn empty_log(db: &Connection) -> rusqlite::Result<bool> {
-    db.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0).map(|busy: bool| !busy))
+fn empty_log(db: &mut Connection) -> rusqlite::Result<bool> {
+    db.busy_handler(Some(wait_for_lock::<CHECKPOINT_RETRIES>))?;
+    let is_busy: rusqlite::Result<bool> =
+        db.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0));
+    db.busy_handler(Some(wait_for_lock::<LOCK_RETRIES>))?;
+    Ok(!is_busy?)
 }
 
 /// Makes an empty file that only its owner can read. SQLite gives its side files the same mode.
@@ -302,15 +308,18 @@ fn check_application(path: &Path, (application, format): (i32, i32)) -> Result<i
 }
 
 /// SQLite's own handler backs off to 100 ms, which lets one busy edge starve the others.
-fn wait_for_lock(tries: i32) -> bool {
+fn wait_for_lock<const RETRIES: i32>(tries: i32) -> bool {
+    #[cfg(test)]
+    tests::WAITS.set(tests::WAITS.get() + 1);
     std::thread::sleep(LOCK_RETRY);
-    tries < LOCK_RETRIES
+    tries < RETRIES
 }
 
 fn sqlite_error(path: &Path, error: &rusqlite::Error) -> Error {
     use ErrorCode::{CannotOpen, DatabaseCorrupt, NotADatabase, PermissionDenied, ReadOnly};
     let message = format!("{}: {error}", path.display());
     match error.sqlite_error_code() {
+        Some(CannotOpen | ReadOnly) if takes_no_new_file(path) => Error::Unavailable(message),
         Some(CannotOpen | DatabaseCorrupt | NotADatabase | PermissionDenied | ReadOnly) => {
             Error::Unusable(message)
         }
@@ -320,9 +329,33 @@ fn sqlite_error(path: &Path, error: &rusqlite::Error) -> Error {
 
 fn file_error(path: &Path, error: &io::Error) -> Error {
     let message = format!("{}: {error}", path.display());
-    if error.kind() == io::ErrorKind::StorageFull {
+    if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
         Error::Unavailable(message)
     } else {
         Error::Unusable(message)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    thread_local! {
+        /// How often this thread has waited for a lock.
+        pub(super) static WAITS: Cell<i32> = const { Cell::new(0) };
+    }
+
+    #[test]
+    fn opening_the_file_does_not_wait_for_a_backup() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("ledger.db");
+        let edge = Open::new(&path, IfMissing::Create).unwrap();
+        let backup = Connection::open(&path).unwrap();
+        backup.execute_batch("BEGIN; CREATE TEMP TABLE copy AS SELECT * FROM ledger").unwrap();
+        edge.connection.execute("UPDATE ledger SET now = now + 1", []).unwrap();
+        Open::new(&path, IfMissing::Fail).unwrap();
+        assert!((1..LOCK_RETRIES / 10).contains(&WAITS.get()), "{}", WAITS.get());
     }
 }

@@ -15,7 +15,7 @@ use larkwire_ledger::Key;
 
 pub(super) use self::app::{buy, meddle, must_pay, pay_for_proofs};
 pub(crate) use self::app::{prove_handlers, resume_all};
-pub(crate) use self::till::{Finding, export, look_up, settle};
+pub(crate) use self::till::{Finding, export, has_charged, look_up, settle};
 use crate::world::call::Answer;
 use crate::world::settings::PER_USER_HOST;
 use crate::world::users::Login;
@@ -25,6 +25,8 @@ use crate::world::{Open, world};
 pub(super) struct Records {
     purchases: RefCell<Vec<Rc<Purchase>>>,
     attempts: till::Attempts,
+    /// The `larkwire-attempt` of each charge.
+    charged_attempts: RefCell<BTreeSet<Bytes>>,
     outbox: outbox::Records,
     /// The hosts at which a payment is to succeed.
     unproven_hosts: RefCell<Vec<&'static str>>,

@@ -113,6 +113,8 @@ pub(super) async fn serve(purchase: Rc<Purchase>, visit: Visit) -> Response<Body
     let receipt = draw::bytes(draw::size(if one_in(15) { 150_000 } else { 2000 }));
     let answer = Answer::new(&visit, Response::builder().status(pick(&[201, 201, 201, 402])), receipt);
     purchase.charge.replace(Some(answer.clone()));
+    let charged = visit.headers.get(ATTEMPT).map(|attempt| Bytes::copy_from_slice(attempt.as_bytes()));
+    world().records.payments.charged_attempts.borrow_mut().extend(charged);
     let work = spell(if one_in(10) && is_stormy() { 8000 } else { 300 });
     let mut response = visit.send(&answer);
     if let Some(attempt) = attempt {
@@ -187,6 +189,10 @@ pub(crate) fn look_up(key: &Key) -> Finding {
         return Finding::MayYetRun;
     }
     Finding::DidNotRun
+}
+
+pub(crate) fn has_charged(attempt: larkwire_ledger::AttemptId) -> bool {
+    world().records.payments.charged_attempts.borrow().contains(attempt.to_string().as_bytes())
 }
 
 /// The keys that have run, or may yet.
