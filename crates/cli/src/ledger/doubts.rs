@@ -13,7 +13,7 @@ use larkwire_ledger::operator::{Entry, Operator, Resolution, ResolveError, State
 use larkwire_ledger::{AttemptId, Key, Options, Response};
 use serde_json::{Value, json};
 
-use super::living::check_is_dead;
+use super::freeing::objection;
 use crate::{process, values};
 
 #[derive(clap::Subcommand)]
@@ -252,7 +252,9 @@ impl Resolve {
             "the claim on {key} may have come back with a backup, and another caller may have paid with that key since; \
              give the `larkwire-attempt` of the backend's record with --attempt, or settle it without a body"
         );
-        check_is_dead(claim, &resolution).map_err(|why| anyhow::anyhow!("cannot settle {key}: {why}"))?;
+        if let Some(why) = objection(operator, claim, &resolution).await? {
+            bail!("cannot settle {key}: {why}");
+        }
         match operator.resolve(claim, resolution).await {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
                 Err(may_have_settled(self.selector.key.as_encoded_bytes(), claim.id(), error))

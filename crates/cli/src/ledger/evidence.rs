@@ -20,6 +20,8 @@ const OTHER_ATTEMPT: &str =
 const OTHER_SCOPE: &str = "the records of its key name another `host` or `user`";
 const NO_SCOPE: &str = "a record says that its key ran, and not whose it was; add `attempt`, or `host` and on a per-user \
                         host `user`, or give --host";
+const SECOND_COPY: &str = "its record is an error of a retry that took the claim over, and an earlier attempt may have \
+                           run; look the payment up by hand and use `resolve`";
 const RESTORED: &str = "its claim may have come back with a backup, and the record may be of another caller who paid with \
                         that key since; export the request's `larkwire-attempt` as `attempt`";
 const NO_ATTEMPT: &str = "a failure that names no attempt may be an earlier one's; export the request's `larkwire-attempt` \
@@ -98,6 +100,10 @@ impl Evidence {
             self.conflict = Some(OTHER_KEY);
         }
         match &record.says {
+            // As at an edge, only a success or a decline of such a retry is the payment's result.
+            Says::Ran(outcome) if claim.reclaimed && !matches!(status(outcome), Some(200..300 | 402)) => {
+                self.may_have_run = Some(SECOND_COPY);
+            }
             Says::Ran(outcome) => self.add_run(outcome),
             Says::DidNotRun => self.did_not_run = true,
             Says::TurnedAway => self.may_have_run = Some(TURNED_AWAY),
@@ -165,8 +171,12 @@ fn scope(record: &Record, claim: &Unsettled) -> Scope {
 }
 
 fn is_an_error(outcome: &Resolution) -> bool {
+    status(outcome).is_none_or(|status| status >= 400)
+}
+
+fn status(outcome: &Resolution) -> Option<u16> {
     match outcome {
-        Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status) => *status >= 400,
-        Resolution::DidNotRun { .. } => true,
+        Resolution::Ran(Response { status, .. }) | Resolution::RanUnstored(status) => Some(*status),
+        Resolution::DidNotRun { .. } => None,
     }
 }

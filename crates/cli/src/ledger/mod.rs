@@ -3,8 +3,8 @@
 mod doubts;
 mod evidence;
 mod export;
+mod freeing;
 mod import;
-mod living;
 mod locations;
 mod reconcile;
 mod records;

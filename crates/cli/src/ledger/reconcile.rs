@@ -12,7 +12,7 @@ use super::doubts::{
 };
 use super::evidence::{Finding, Inquiry};
 use super::export::{self, LastLine};
-use super::living::check_is_dead;
+use super::freeing::objection;
 use super::records::Record;
 use crate::process;
 
@@ -77,7 +77,7 @@ pub(super) async fn run(args: &Args, location: &str, json: bool) -> Result<ExitC
                 // A list of dead edges says nothing of the others that have held a claim. Those of an old one have all ended.
                 let is_dead = args.dead_edge.contains(&edge) && (!claim.reclaimed || claim.is_old);
                 let resolution = Resolution::DidNotRun { dead_edge: is_dead.then_some(edge) };
-                check_is_dead(claim, &resolution).map(|()| resolution)
+                objection(&mut operator, claim, &resolution).await?.map_or(Ok(resolution), Err)
             }
         };
         let ran = !matches!(resolution, Ok(Resolution::DidNotRun { .. }));

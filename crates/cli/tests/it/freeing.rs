@@ -208,3 +208,20 @@ async fn forget_all(desk: &Desk) {
     let tomorrow = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(86_400)).to_string();
     desk.run(&format!("kept --forget-before {}", &tomorrow[..10])).await.unwrap();
 }
+
+#[tokio::test]
+async fn the_error_of_a_retry_that_took_a_claim_over_is_no_result() {
+    use larkwire_ledger::{Decision, Payment, Reclaim};
+    let desk = Desk::with_doubts(&[]).await;
+    for _ in 0..2 {
+        let payment = Payment::new("POST", "/charges", b"");
+        let decision = desk.ledger.claim(&attempt(HOST, A), &payment, Reclaim::InDoubt).await;
+        let Ok(Decision::Claimed(claim)) = decision else { panic!("{decision:?}") };
+        claim.abandon();
+        desk.ledger.flush().await.unwrap();
+    }
+    let retry = desk.shown(A, "attempt").await;
+    desk.refuses(&format!("attempt,status\n{retry},409\n"), "", "an earlier attempt may have run").await;
+    desk.reconcile(&format!("attempt,status\n{retry},201\n"), "").await.unwrap();
+    assert_eq!(desk.status(A).await, RAN);
+}

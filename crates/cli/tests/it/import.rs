@@ -188,3 +188,31 @@ async fn a_restored_claim_gets_a_response_only_from_its_own_attempt() {
     desk.reconcile(&format!("attempt,ran,status,body\n{attempt},t,201,ann\n"), "").await.unwrap();
     assert_eq!(desk.statuses([A, B]).await, [receipt("ann", false), receipt("ann", false)]);
 }
+
+#[tokio::test]
+async fn an_imported_key_is_not_reported_as_freed() {
+    let desk = Desk::with_doubts(&[A]).await;
+    import(&desk, A, AT_HOST).await.unwrap();
+    let attempt = desk.shown(A, "attempt").await;
+    desk.refuses(&format!("attempt,ran\n{attempt},false\n"), "", "imported").await;
+    let refusal = desk.run(&format!("resolve {A} --did-not-run --attempt {attempt}")).await.unwrap_err();
+    assert!(refusal.contains("imported"), "{refusal}");
+}
+
+#[tokio::test]
+async fn the_steps_for_differing_ledgers_never_let_a_strays_key_run() {
+    let manual = include_str!("../../../../docs/runbooks/alerts.md");
+    let steps = manual.split("### LarkwireLedgersDiffer").nth(1).unwrap().split("\n#").next().unwrap();
+    let desk = Desk::with_doubts(&[]).await;
+    for step in steps.lines().skip_while(|line| !line.starts_with("2.")) {
+        if step.contains("[Import]") {
+            import(&desk, &format!("{A}\n{C}\n"), AT_HOST).await.unwrap();
+        }
+        for command in step.split('`').filter(|words| words.starts_with("larkwire ledger")) {
+            desk.shell(&command.replace("--accept-loss", &format!("--accept-loss --no-import {USERS_HOST}")))
+                .await;
+        }
+        assert_ne!(desk.status(A).await, Status::Absent, "after {step}");
+    }
+    assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Absent]);
+}

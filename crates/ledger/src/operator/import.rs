@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::Operator;
+use super::{Operator, Unsettled};
 use crate::charter::{Charter, PerUser, Scope};
 use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
-use crate::store::{Day, KeyOp, Op};
+use crate::store::{Day, KeyOp, Op, Table};
 use crate::{Error, Key};
 
 /// How many addresses one batch reads or adds. Payments share its commit.
@@ -99,6 +99,11 @@ impl Operator {
             });
         }
         Ok(overlaps)
+    }
+
+    /// Whether the claim's key would stay used if the claim were freed.
+    pub async fn is_imported(&mut self, claim: &Unsettled) -> Result<bool, Error> {
+        Ok(!self.read(&[Table::Kept], |_| vec![claim.address..=claim.address]).await?.is_empty())
     }
 
     /// Has each key stay used, as one whose response has expired does. A key that has a row is still answered from that.

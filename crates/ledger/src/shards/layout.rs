@@ -10,6 +10,9 @@ use crate::safeguard::Safeguard;
 use crate::store::{Batches, Seen};
 use crate::{Error, Stamp};
 
+/// How far the clock of a shard that has not answered may be ahead. A stamp can have a result kept for so much longer.
+const UNSEEN_LEAD: i64 = 24 * MAX_LEAD;
+
 pub(crate) struct Layout {
     newest: Arc<Membership>,
     /// As they are listed. `None` for one that has not answered.
@@ -115,12 +118,15 @@ impl Layout {
             .unwrap_or(0)
     }
 
-    /// No stamp of this ledger's is later. A shard that was down stays behind for good, so one that is out of reach may be
-    /// far ahead of the others. But no shard's clock outruns real time.
+    /// No stamp of this ledger's is later. A shard that was down stays behind for good, so the others may be far ahead.
+    /// Their clocks follow their machines' time, which only a shard that has answered shows.
     pub(crate) fn latest_stamp(&self) -> i64 {
-        let views = (0..self.stores.len()).filter_map(|shard| self.view(shard));
-        let wall = if self.stores.len() > 1 { views.map(|view| view.wall).max() } else { None };
-        self.now().max(wall.unwrap_or(0)) + MAX_LEAD
+        let views = Vec::from_iter((0..self.stores.len()).filter_map(|shard| self.view(shard)));
+        let mut latest = self.now();
+        if self.stores.len() > 1 {
+            latest = views.iter().map(|view| view.wall).fold(latest, i64::max);
+        }
+        latest + if views.len() == self.stores.len() { MAX_LEAD } else { UNSEEN_LEAD }
     }
 
     /// Whether the shard had lost nothing since the charter was written, when it last answered.

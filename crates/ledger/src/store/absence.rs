@@ -7,8 +7,8 @@ use super::{Header, Session, Store, new_run};
 use crate::charter::Membership;
 use crate::{Error, record};
 
-/// After a shorter one, the store's loss is most likely still open, and the edge saves itself the round trip.
-const ABSENCE: Duration = Duration::from_secs(10);
+/// Three heartbeats. No recovery is over sooner, so after a shorter one the edge saves itself the round trip.
+const ABSENCE: Duration = Duration::from_secs(3);
 
 impl Session {
     pub(super) fn has_been_away(&self) -> bool {

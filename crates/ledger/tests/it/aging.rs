@@ -44,8 +44,8 @@ async fn a_shard_that_is_behind_takes_the_stamps_of_one_that_is_out_of_reach(sto
     let edge = open(&location).await;
     let stamp = edge.stamp();
     edge.close().await.unwrap();
-    stores[1].refuse("INSERT", "runs").await;
-    let edge = Ledger::open(&location, options()).await.unwrap();
+    let nowhere = format!("{} postgres://nobody@127.0.0.1:1/down", stores[0].location());
+    let edge = Ledger::open(&nowhere, options()).await.unwrap();
     until("one shard answers", async || edge.shards_available() == [true, false]).await;
     let handle = many("stored").into_iter().find(|it| Slots::of(it.key.text()) < 512).unwrap();
     pay(&edge, &Attempt { stamp, ..handle }).await;

@@ -9,6 +9,7 @@ use larkwire_ledger::{Attempt, Status};
 use crate::support::*;
 
 on_new_stores!(
+    an_imported_key_is_dated_by_the_expiry_of_its_response,
     an_undated_key_never_runs_again_until_an_operator_forgets_it,
     a_takeover_without_a_stamp_keeps_the_address,
 );
@@ -60,6 +61,20 @@ async fn an_undated_key_never_runs_again_until_an_operator_forgets_it(store: fn(
     assert_eq!(refusal(&ledger, &undated[0]).await, Status::Forgotten);
     // The host's note is no key's address.
     assert!(operator.make_per_user("pay.example", "sub").await.is_err());
+}
+
+async fn an_imported_key_is_dated_by_the_expiry_of_its_response(store: fn() -> Store) {
+    let store = store();
+    let ledger = open(&store.location()).await;
+    pay(&ledger, &attempt("paid")).await;
+    let mut operator = Operator::open(&store.location()).await.unwrap();
+    let mut keys = operator.paid_keys().unwrap();
+    keys.add(&key("paid")).unwrap();
+    operator.import(keys).await.unwrap();
+    outlast(&store, 10).await;
+    let in_days = |days: u64| SystemTime::now() + Duration::from_secs(days * 86_400);
+    assert_eq!(operator.forget(in_days(7)).await, Ok(0));
+    assert_eq!(operator.forget(in_days(12)).await, Ok(1));
 }
 
 async fn a_takeover_without_a_stamp_keeps_the_address(store: fn() -> Store) {

@@ -72,6 +72,40 @@ async fn a_lost_or_damaged_file_replaces_no_backup_and_is_restored() {
     }
 }
 
+#[test]
+#[ignore = "needs sqlite3 and root; run crates/ledger/cluster/test.sh"]
+fn a_backup_that_has_no_room_takes_none() {
+    let [back_up, _] = commands("SQLite");
+    let script = format!(
+        "mount -t tmpfs -o size=6m tmpfs $0 && cd $0 || exit 2
+         sqlite3 ledger.db 'PRAGMA application_id = 1279349323; CREATE TABLE rows AS SELECT randomblob(4000000)'
+         {back_up}
+         test $? != 0 && ls"
+    );
+    let folder = tempfile::tempdir().unwrap();
+    let output =
+        Command::new("unshare").args(["--mount", "sh", "-c", &script]).arg(folder.path()).output().unwrap();
+    assert_eq!(output.stdout, b"ledger.db\n", "{output:?}");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_dump_that_was_cut_short_is_not_restored() {
+    let ([back_up, restore], server) = (commands("A PostgreSQL dump"), Postgres::start(&[]));
+    let edge = open(&server.url()).await;
+    pay(&edge, &attempt("kept")).await;
+    let script = format!(
+        "export URL={} PATH=$(ls -d /usr/lib/postgresql/*/bin | tail -1):$PATH
+         {back_up}
+         sed -i '/^COPY larkwire.results/,$d' backup.sql
+         if {restore}
+         then exit 1; fi",
+        server.url()
+    );
+    server.call("sh", &["-ec", &script]);
+    assert_eq!(refusal(&edge, &attempt("kept")).await, paid());
+}
+
 #[tokio::test]
 #[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
 async fn a_postgres_ledger_is_backed_up_and_restored() {

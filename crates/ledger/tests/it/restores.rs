@@ -350,7 +350,7 @@ async fn a_returning_edge_declares_no_loss_that_was_announced_after_its_last_com
         if is_announced {
             Operator::after_restore(&location, &[]).await.unwrap().accept_loss().await.unwrap();
         }
-        tokio::time::sleep(Duration::from_secs(11)).await;
+        tokio::time::sleep(Duration::from_secs(4)).await;
         store.execute("DROP TRIGGER away").await.unwrap();
         let expected = if is_announced { Status::Absent } else { Status::MayBeLost };
         assert_eq!(edge.status(&attempt("new")).await, Ok(expected));

@@ -142,3 +142,15 @@ async fn a_running_edge_sees_through_a_clock_that_jumps_at_a_crash_unless_its_co
         assert_eq!(edge.has_lost_commits(), is_backup);
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL; run crates/ledger/cluster/test.sh"]
+async fn a_command_is_not_the_first_to_note_an_address_while_edges_of_0_5_0_may_run() {
+    let store = Store::postgres();
+    init(&store.location()).await;
+    store.execute("DELETE FROM places; UPDATE ledger SET format = 2").await.unwrap();
+    larkwire_ledger::operator::Operator::open(&store.location()).await.unwrap();
+    assert_eq!(store.number("SELECT count(*) FROM places").await, 0);
+    open(&store.location()).await;
+    assert_eq!(store.number("SELECT count(*) FROM places").await, 1);
+}

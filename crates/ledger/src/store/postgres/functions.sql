@@ -20,6 +20,10 @@ DECLARE
 BEGIN
     SELECT * INTO STRICT bucket FROM larkwire.kept WHERE first <= address ORDER BY first DESC LIMIT 1;
     IF address = ANY (bucket.ids) THEN
+        -- An import may have kept it while it had its result.
+        IF bucket.days[array_position(bucket.ids, address)] BETWEEN 1 AND abs(day) THEN
+            UPDATE larkwire.kept SET days[array_position(ids, address)] = abs(day) WHERE first = bucket.first;
+        END IF;
         RETURN 0;
     END IF;
     bucket.ids := bucket.ids || address;

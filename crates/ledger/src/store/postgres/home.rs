@@ -167,7 +167,9 @@ fn look_at_places(Addresses { hashes, are_judged, last_commit }: &Addresses) -> 
             END IF;
             UPDATE larkwire.places SET run = this_run WHERE run <> this_run;
             INSERT INTO larkwire.places
-                SELECT address, this_run FROM (SELECT unnest(own) EXCEPT SELECT address FROM larkwire.places) AS new (address);
+                SELECT address, this_run FROM (SELECT unnest(own) EXCEPT SELECT address FROM larkwire.places) AS new (address)
+                -- Edges of 0.5.0 note none, so a command's tunnel would pass for the only address that is in use.
+                WHERE {are_judged} OR EXISTS (SELECT FROM larkwire.places) OR (SELECT format FROM larkwire.ledger) = {FORMAT};
 
             IF NOT EXISTS (SELECT FROM larkwire.unbroken) THEN
                 INSERT INTO larkwire.unbroken VALUES (true);

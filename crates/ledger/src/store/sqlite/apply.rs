@@ -184,7 +184,14 @@ fn expire(db: &Connection, today: Day) -> Result<bool> {
         for (id, is_kept, is_of_old_user) in rows {
             changes(db, remove, [id])?;
             if is_kept {
-                keep(db, if is_of_old_user { KeyId(id).of_old_user().0 } else { id }, day)?;
+                let address = if is_of_old_user { KeyId(id).of_old_user().0 } else { id };
+                // An import may have kept it while it had its result.
+                changes(
+                    db,
+                    "UPDATE kept SET day = ?2 WHERE id = ?1 AND day BETWEEN 1 AND ?2",
+                    params![address, today.0],
+                )?;
+                keep(db, address, day)?;
             }
         }
     }
