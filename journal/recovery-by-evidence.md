@@ -27,3 +27,28 @@ That does not catch a change to only some rows, such as one rounded user. So the
 | Compare a record's user with a shared key's claim | The claim's user is hashed under a key that only the caller has. The attempt can be compared. |
 
 No format changed. The charter has one more field at its end, which a command of 0.6.0 drops.
+
+## What stays open
+
+These designs were worked through against the code. None was built.
+
+**F3042, an operator's response from 0.5.0 stays unencrypted.** A finished record holds no public key of its payer, and not its key's text, so the migration has nothing to encrypt for.
+Its fingerprint would serve, since only the payer can work that out again, if the record then kept only a hash of it. But a question carries no request, so it would lose the receipt. It also needs a variant that 0.6.0 cannot read, and a scan of every result.
+Dropping the response loses stored data. So it stays readable until it expires, one retention after the upgrade at most.
+
+**F3043, a snapshot of the whole machine.** Only a phone has seen the lost commits. Its reading could declare the loss, if an edge had signed it together with the store's identity.
+Released phones take a reading only as two numbers for each shard, and replace one only by larger numbers, so a signature fits nowhere in it. And a new payment carries only the new edge's reading.
+It needs a new header, a new form of handle, and a phone that presents its last reading unasked. It would then help only if that phone came before the first retry.
+
+**F3044, two old disks.** The watermark shows any rollback of over half a second. Within that, etcd and all three disks hold just what they would if the payment had never come.
+
+| Way | Why not |
+| --- | --- |
+| A faster watermark | A snapshot, a commit and the power cut fit into any period. |
+| Declare a loss whenever both holders have restarted while the third was away | The guard cannot tell that from one old disk or none, which must need no operator. |
+| Recognise a restored folder by its files' birth times | A snapshot of the blocks keeps them. A copy of files is older than the watermark already. |
+| Tell etcd of each commit before it is confirmed | This alone closes the gap. The guard would have to pose as a second synchronous standby, and drop out while etcd is down. Patroni owns that setting. |
+
+**F3045 and F3054, a clone under the same name, and a restart under a new one.** From within, a clone and a restart are the same bytes, so only the address tells them apart.
+To judge by the IP address stops a server that restarts elsewhere under its name. To accept a known IP address lets in a clone at another site with the same private addresses.
+An edge could ask the former address whether the original still commits. That sends the ledger's password to an address which someone else may have by then, and misses an original that is stopped or out of reach.

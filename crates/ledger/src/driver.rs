@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, OptionFuture};
+use futures_util::future::{BoxFuture, OptionFuture, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -246,7 +246,11 @@ impl Worker {
         tokio::select! {
             biased;
             () = self.serve(opened) => {}
-            () = stop.notified() => self.session.end_use(),
+            () = stop.notified() => {
+                // A heartbeat that is still on its way must not reach the store after the close has returned.
+                join_all(self.in_flight.drain(..).map(|batch| batch.reply)).await;
+                self.session.end_use();
+            }
         }
     }
 

@@ -44,7 +44,9 @@ async fn a_shard_that_is_behind_takes_the_stamps_of_one_that_is_out_of_reach(sto
     let edge = open(&location).await;
     let stamp = edge.stamp();
     edge.close().await.unwrap();
-    let nowhere = format!("{} postgres://nobody@127.0.0.1:1/down", stores[0].location());
+    let nowhere =
+        larkwire_ledger::join_locations([stores[0].location(), "postgres://nobody@127.0.0.1:1/down".into()])
+            .unwrap();
     let edge = Ledger::open(&nowhere, options()).await.unwrap();
     until("one shard answers", async || edge.shards_available() == [true, false]).await;
     let handle = many("stored").into_iter().find(|it| Slots::of(it.key.text()) < 512).unwrap();
