@@ -211,6 +211,7 @@ They have a ★ in the tables below.
 | [failover-in-three-seconds](failover-in-three-seconds.md) | Where did a failover's time go, and what does a machine that stalls cost? |
 | [vacuum-at-size](vacuum-at-size.md) | How do 20 million rows expire without holding up payments? |
 | [replacing-a-region](replacing-a-region.md) | How are lost shards replaced with no restart of the edges? |
+| [recovery-by-evidence](recovery-by-evidence.md) | How do the commands know that a recovery from lost commits is whole? |
 | [ledger-limits-of-three-nodes](ledger-limits-of-three-nodes.md) | Which faults must stop a shard of three nodes? |
 | [exploring-the-guard](exploring-the-guard.md) | Can any order of faults make an election lose a commit? |
 | [kept-witness](kept-witness.md) | How does an edge notice a ledger that has lost commits? |

@@ -255,6 +255,11 @@ impl Resolve {
         if let Some(why) = objection(operator, claim, &resolution).await? {
             bail!("cannot settle {key}: {why}");
         }
+        if self.did_not_run && claim.has_a_row {
+            eprintln!(
+                "If the backend's table has a row for this attempt, set its payment to NULL, or each retry gets 409."
+            );
+        }
         match operator.resolve(claim, resolution).await {
             Err(ResolveError::Ledger(error)) if error != larkwire_ledger::Error::Superseded => {
                 Err(may_have_settled(self.selector.key.as_encoded_bytes(), claim.id(), error))

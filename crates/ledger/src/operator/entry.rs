@@ -51,6 +51,8 @@ pub struct Unsettled {
     pub reclaimed: bool,
     /// Whether it is from before the migration, so that no retry takes it over.
     pub is_old: bool,
+    /// Whether its backend keeps a row for each attempt, under `settle_path`.
+    pub has_a_row: bool,
     /// Whether it may have come back with a backup, and so may have ended since.
     may_be_restored: bool,
     /// Whether the ledger's format can hold an operator's response.
@@ -197,6 +199,7 @@ impl Unsettled {
         let is_old = record::is_old(&row.record);
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
         let mut recipient = None;
+        let mut has_a_row = false;
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
@@ -204,6 +207,7 @@ impl Unsettled {
         } else {
             let record = ClaimRecord::read(&row.record)?;
             recipient = record.recipient;
+            has_a_row = record.settle_route.is_some();
             let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } = record;
             (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
         };
@@ -228,6 +232,7 @@ impl Unsettled {
             state,
             reclaimed,
             is_old,
+            has_a_row,
             shard,
             address,
             token: row.token,
