@@ -167,11 +167,11 @@ async fn exchange(args: &Args, client: &Client, mut request: Request<Body>) -> R
     };
     let (head, mut body) = response.into_parts();
     if let (Some(path), Some(handle)) = (&args.handle, head.extensions.get::<Handle>())
-        && head.status.is_redirection()
+        && head.status == http::StatusCode::PERMANENT_REDIRECT
         && Verdict::from_headers(&head.headers) == Some(Verdict::Invalid)
         && sent.as_ref() != Some(handle)
     {
-        // It is now for the host that the payment was sent on to.
+        // It is now for the host that the payment was sent on to. After any other redirect this host may take it yet.
         store_handle(path, handle.clone(), NamedTempFile::persist)?;
     }
     let has_length = head.headers.contains_key(CONTENT_LENGTH);

@@ -241,5 +241,5 @@ pub(crate) fn is_cgi_variable(name: &[u8]) -> bool {
 }
 
 fn is_the_edges_to_answer(name: &[u8]) -> bool {
-    name == b"alt-svc" || name.starts_with(b"larkwire-")
+    name == b"alt-svc" || name.starts_with(b"larkwire-") && name != b"larkwire-order"
 }

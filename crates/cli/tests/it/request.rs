@@ -101,7 +101,7 @@ async fn the_stored_handle_follows_a_redirect_that_has_freed_its_key() {
             Response::builder().status(303).header("location", "/receipt").body("paid".into())
         }
         _ => Response::builder()
-            .status(307)
+            .status(308)
             .header(payment::VERDICT, Verdict::Invalid)
             .header("location", request.headers()["x-location"].clone())
             .body(Body::empty()),

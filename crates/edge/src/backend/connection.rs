@@ -33,6 +33,11 @@ use crate::progress::unless_stalled;
 
 /// How much of a request may wait unsent in the kernel. With megabytes there, a slow reader would look stalled.
 const UNSENT_BYTES: u32 = 32 * 1024;
+/// It ends a quiet stream 40 s after its backend's machine has died. The kernel answers for a backend that is only paused.
+const KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
+    .with_time(Duration::from_secs(15))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(5);
 /// A Unix socket whose queue is full turns a connection down, where TCP would try again.
 const QUEUE_PAUSE: Duration = Duration::from_millis(10);
 
@@ -210,6 +215,7 @@ async fn open_tcp(address: SocketAddr) -> io::Result<TcpStream> {
     let tcp = TcpStream::connect(address).await?;
     tcp.set_nodelay(true)?;
     socket2::SockRef::from(&tcp).set_tcp_notsent_lowat(UNSENT_BYTES)?;
+    socket2::SockRef::from(&tcp).set_tcp_keepalive(&KEEPALIVE)?;
     // After a plain close the kernel would go on sending a request that the edge has given up, perhaps
     // until an operator has settled it as not run. It would also hold the port for a minute.
     tcp.set_zero_linger()?;
@@ -348,5 +354,20 @@ impl Connection {
             Self::Http1(connection) if !connection.is_tls() => 0,
             _ => self.remaining().unwrap_or(u64::MAX).min(WINDOW_BYTES.into()) as usize,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_kernel_looks_for_a_dead_machine_within_a_minute() {
+        let backend = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        let tcp = open_tcp(backend.local_addr().unwrap()).await.unwrap();
+        let socket = socket2::SockRef::from(&tcp);
+        let probing = socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
+        assert!(socket.keepalive().unwrap());
+        assert!(socket.tcp_keepalive_time().unwrap() + probing < Duration::from_secs(60));
     }
 }

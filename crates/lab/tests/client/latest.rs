@@ -227,3 +227,43 @@ async fn one_whose_route_declares_a_stream_gets_its_head_at_once() {
     let response = sent.await.expect("the head is held").unwrap();
     assert_eq!(response.into_body().bytes(100).await.unwrap().len(), 32);
 }
+
+#[tokio::test(start_paused = true)]
+async fn values_that_come_faster_than_a_round_trip_still_leave() {
+    let world = World::new(1, async |_, _| ok());
+    let phone = world.connected_phone().await;
+    for number in 0..200 {
+        drop(phone.fetch(position(&phone, number)));
+        pass(10).await;
+    }
+    assert!(numbers_seen(&world).len() > 5, "{:?}", numbers_seen(&world));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_value_waits_for_anothers_question_only_until_its_own_deadline() {
+    let mut world = World::new(1, async |_, _| ok());
+    let phone = world.connected_phone().await;
+    world.kill(0);
+    let _first = phone.fetch(position(&phone, 0));
+    pass(10).await;
+    let limit = Duration::from_millis(300);
+    let mut second = value(&phone, "status", 1);
+    second.extensions_mut().insert(Timeouts { head: limit, body_stall: limit });
+    let began = tokio::time::Instant::now();
+    assert_eq!(ending(phone.client.send(second).await), Err((Outcome::NotProcessed, ErrorKind::Timeout)));
+    assert!(began.elapsed() < limit + Duration::from_millis(50), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn numbers_go_above_the_one_that_a_backend_names_in_its_refusal() {
+    const STORED: u64 = 4_000_000_000_000_000;
+    let world = World::new(1, async |_, request: Request<Body>| {
+        let order: u64 = request.headers()["larkwire-order"].to_str().unwrap().parse().unwrap();
+        let refusal = http::Response::builder().status(409).header("larkwire-order", STORED);
+        if order > STORED { ok() } else { refusal.body(Body::empty()).unwrap() }
+    });
+    let phone = world.connected_phone().await;
+    for status in [409, 200, 200] {
+        assert_eq!(phone.client.send(position(&phone, 0)).await.unwrap().status(), status);
+    }
+}

@@ -475,3 +475,23 @@ async fn a_secret_of_the_apps_own_is_refused_and_not_replaced() {
         (Outcome::NotProcessed, ErrorKind::InvalidRequest, 0)
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_stated_silence_ends_a_read_a_payment_and_a_download() {
+    for (mut request, has_head) in [(get(), false), (post(), false), (get(), true)] {
+        let mut world = World::new(1, move |_, _| async move {
+            if !has_head {
+                pass(60_000).await;
+            }
+            Response::new(trickle(["a"; 100], 300))
+        });
+        let phone = world.connected_phone().await;
+        request.extensions_mut().insert(larkwire::MaxSilence::new(Duration::from_secs(4)));
+        let fetch = phone.fetch(request);
+        pass(1000).await;
+        world.kill(0);
+        let began = Instant::now();
+        assert_eq!(fetch.await.unwrap().unwrap_err().outcome(), Outcome::OutcomeUnknown);
+        assert!((2..5).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+    }
+}

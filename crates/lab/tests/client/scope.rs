@@ -97,3 +97,19 @@ async fn a_read_under_a_handle_is_refused_as_its_answer_would_pass_for_the_payme
     assert_eq!((error.outcome(), error.kind()), (Outcome::OutcomeUnknown, ErrorKind::InvalidRequest));
     assert_eq!(world.seen().len(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_handle_moves_neither_for_a_page_to_look_at_nor_while_another_attempt_may_run() {
+    for status in [302, 308] {
+        let world = World::new(1, move |_, _| async move {
+            let moved = Response::builder().status(status).header("location", "https://new.test/pay");
+            moved.header(VERDICT, Verdict::Invalid).body(Body::empty()).unwrap()
+        });
+        let (client, mut request) = (world.phone().client, payment("https://api.test/pay", &[]));
+        let first = client.prepare(&mut request).await.unwrap();
+        let response = client.send(request).await.unwrap();
+        assert_eq!(response.extensions().get() == Some(&first), status == 302);
+        let error = client.resume(&first, payment("https://api.test/pay", &[])).await.unwrap_err();
+        assert_eq!((error.status().unwrap().as_u16(), error.handle()), (status, Some(&first)));
+    }
+}

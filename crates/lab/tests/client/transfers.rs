@@ -366,3 +366,56 @@ async fn a_file_that_changes_never_arrives_whole() {
         assert_eq!(stored.load(SeqCst), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_tag_made_of_a_date_and_a_length_vouches_for_no_byte() {
+    const TAG: &str = "\"1-2dc6c0\"";
+    for changed in [None, Some(0), Some(500_000), Some(1_700_000)] {
+        let mut world = World::new(2, move |visit: Visit, request| async move {
+            let mut build = content(1).to_vec();
+            if let (Some(at), 1..) = (changed, visit.earlier) {
+                build[at] ^= 1;
+                build[LENGTH - 1] ^= 1;
+            }
+            serve(&request, TAG, build.into())
+        });
+        let phone = world.connected_phone().await;
+        // Catching up takes longer than this.
+        let mut request = get();
+        let limit = Duration::from_secs(7);
+        request.extensions_mut().insert(larkwire::Timeouts { head: limit, body_stall: limit });
+        let ((bytes, end), ()) = tokio::join!(read(&phone, request), kill_after(&mut world, &phone, 10_000));
+        assert_eq!(end.is_ok(), changed.is_none(), "{changed:?}: {end:?}");
+        assert!(content(1).starts_with(&bytes) && (end.is_err() || bytes.len() == LENGTH));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_download_that_is_cut_early_waits_for_its_backend_too() {
+    let mut world = World::new(2, async |visit: Visit, request| match visit.earlier {
+        1 => Response::builder().status(503).body(Body::empty()).unwrap(),
+        _ => one_version(visit, request).await,
+    });
+    let phone = world.connected_phone().await;
+    let ((bytes, end), ()) = tokio::join!(read(&phone, get()), kill_after(&mut world, &phone, 500));
+    end.unwrap();
+    assert!(bytes == content(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_apps_own_pause_is_no_stall() {
+    let mut world = World::new(2, one_version);
+    let phone = world.connected_phone().await;
+    let mut body = phone.client.send(get()).await.unwrap().into_body();
+    let mut bytes = Vec::new();
+    while bytes.len() < 1_000_000 {
+        bytes.extend_from_slice(body.frame().await.unwrap().unwrap().data_ref().unwrap());
+    }
+    kill_after(&mut world, &phone, 0).await;
+    while let Ok(frame) = tokio::time::timeout(Duration::from_millis(200), body.frame()).await {
+        bytes.extend_from_slice(frame.unwrap().unwrap().data_ref().unwrap());
+    }
+    pass(200_000).await;
+    bytes.extend_from_slice(&body.bytes(LENGTH).await.unwrap());
+    assert!(bytes == content(1));
+}

@@ -13,7 +13,7 @@ use super::backoff::doubled;
 use super::context::Context;
 use super::link::Link;
 use super::navigator::Target;
-use crate::{Error, ErrorKind, Outcome};
+use crate::{Connection, Error, ErrorKind, Outcome};
 
 /// How long a certificate is taken to be current. An app may ask for foreign hosts all the time, so this doubles with
 /// each handshake, from the first of these to the second.
@@ -49,7 +49,10 @@ pub(super) fn root_of(uri: &Uri) -> Uri {
 
 /// Whether to see if the edge has a newer certificate than `link` shows. A resumed session shows that of its first handshake.
 pub(super) fn is_worth_a_handshake(link: &Link, context: &Context) -> bool {
-    if context.stats.lock().connections <= 1 && link.connected_at.elapsed() < CURRENT[0] {
+    // An earlier process may have left a ticket even for the first.
+    let is_full =
+        context.stats.lock().connections <= 1 && !link.quic().is_some_and(Connection::has_offered_a_ticket);
+    if is_full && link.connected_at.elapsed() < CURRENT[0] {
         return false;
     }
     let mut renewed = context.certificates_renewed.lock();

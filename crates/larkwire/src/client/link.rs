@@ -16,7 +16,7 @@ use larkwire_h3::ShedOrder;
 use larkwire_h3::{Cause, Failure};
 use parking_lot::Mutex;
 use rustls::pki_types::CertificateDer;
-use tokio::sync::{Notify, OnceCell, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -24,10 +24,10 @@ use super::announcement::Announcement;
 use super::context::Context;
 use super::early::EarlyDial;
 use super::navigator::{Candidate, Haste, Hearing, Target, Traffic, Transport, Vitals};
+use super::order::TimeQuestion;
 use super::overload::{self, Overload, Room};
 use super::peer_kind::PeerKind;
 use super::rest::{Proof, Usage};
-use super::server_time::ServerTime;
 use super::tcp::{FirstDial, LeftOut, Tcp};
 use crate::connection::{EarlyRequest, LastId};
 use crate::controls::Controls;
@@ -54,7 +54,7 @@ pub(super) struct Inner {
     /// What the server has said about its ledger, once it has.
     pub(super) announcement: Mutex<Option<Announcement>>,
     /// What it has said of its clock, once it has been asked.
-    pub(super) server_time: OnceCell<Option<ServerTime>>,
+    pub(super) server_time: TimeQuestion,
     edition: Option<Edition>,
     wire: Wire,
     overload: Overload,
@@ -130,7 +130,7 @@ impl Link {
             target,
             kind,
             is_named: context.has_edges,
-            server_time: OnceCell::new(),
+            server_time: TimeQuestion::default(),
             connected_at: Instant::now(),
             announcement: Mutex::new(announcement),
             wire,

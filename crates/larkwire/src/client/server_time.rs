@@ -14,7 +14,7 @@ const DATE_LAG: Duration = Duration::from_millis(1100);
 /// A device's timer runs fast by less than one part in so many.
 const DRIFT: u32 = 1000;
 /// In the year 2255. Every language holds a number below it exactly.
-const MAX_MICROS: u64 = 1 << 53;
+pub(super) const MAX_MICROS: u64 = 1 << 53;
 
 #[derive(Clone, Copy)]
 pub(super) struct ServerTime {

@@ -70,6 +70,10 @@ impl Connection {
         _ = tokio::time::timeout((self.rtt() * round_trips).clamp(shortest, longest), saved).await;
     }
 
+    pub(crate) fn has_offered_a_ticket(&self) -> bool {
+        self.0.control.resumption.as_ref().is_some_and(|resumption| resumption.offers_ticket)
+    }
+
     pub(crate) fn early(&self) -> Option<EarlyConnection> {
         let server = self.0.control.resumption.as_ref()?.early.as_ref()?;
         Some(EarlyConnection {

@@ -146,3 +146,24 @@ fn a_listed_host_is_one_name() {
         assert!(error.to_string().contains("no scheme, port or wildcard"), "{bad}: {error}");
     }
 }
+
+#[cfg(feature = "saved-tickets")]
+#[tokio::test]
+async fn a_saved_ticket_does_not_hide_a_host_that_the_certificate_has_gained() {
+    let key = rcgen::KeyPair::generate().unwrap();
+    let [(old, old_root), (new, new_root)] = ["api.test", "new.test"].map(|name| {
+        let names = rcgen::CertificateParams::new(["127.0.0.1".to_owned(), name.to_owned()]).unwrap();
+        let root = names.self_signed(&key).unwrap().pem();
+        (ServerTls::from_pem(root.as_bytes(), key.serialize_pem().as_bytes()).unwrap(), root)
+    });
+    let edge = Edge::named(&[]);
+    let folder = tempfile::tempdir().unwrap();
+    let [builder, _] = edge.clients();
+    let builder = builder.root_pem(old_root + &new_root).ticket_folder(folder.path());
+    for (tls, host) in [(old, "api.test"), (new, "new.test")] {
+        edge.server.set_tls(tls);
+        let client = builder.clone().build().unwrap();
+        client.send(get(host)).await.expect(host);
+        client.close().await;
+    }
+}

@@ -31,7 +31,7 @@ impl ClientTls {
     /// Trusts what the operating system trusts.
     pub fn platform() -> Result<Self, Error> {
         let standard = Arc::new(rustls_platform_verifier::Verifier::new(provider())?);
-        Self::trusting(Verifier { standard, roots: Vec::new(), pins: Vec::new() })
+        Self::trusting(Verifier { standard, roots: Vec::new(), pins: Vec::new(), passed: Arc::default() })
     }
 
     /// Trusts only the certificates in `roots`, and those that they have signed.
@@ -43,7 +43,7 @@ impl ClientTls {
         // With no revocation lists, the only way to fail is to have no roots.
         let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider()).build();
         let standard = standard.map_err(|_| Error::Missing("certificate"))?;
-        Self::trusting(Verifier { standard, roots, pins: Vec::new() })
+        Self::trusting(Verifier { standard, roots, pins: Vec::new(), passed: Arc::default() })
     }
 
     fn trusting(verifier: Verifier) -> Result<Self, Error> {
@@ -87,9 +87,7 @@ impl ClientTls {
         let verifier = Arc::new(verifier);
         // A resumed handshake shows no certificate, so no ticket from before the pins may be used.
         let folder = self.sessions.as_ref().and_then(|it| it.keeper.as_ref()).map(|it| it.folder.clone());
-        let mut pinned = Self { verifier: Some(verifier.clone()), ..self }.with_sessions(32, folder);
-        Arc::make_mut(&mut pinned.config).dangerous().set_certificate_verifier(verifier);
-        Ok(pinned)
+        Ok(Self { verifier: Some(verifier), ..self }.with_sessions(32, folder))
     }
 
     /// Keeps the tickets for early data in `folder`, so that the next process has its first answer in one round trip.
@@ -129,9 +127,14 @@ impl ClientTls {
     }
 
     fn with_sessions(mut self, count: usize, folder: Option<TicketFolder>) -> Self {
+        // What it has passed is what these tickets stand for, so it is theirs alone.
+        if let Some(verifier) = &mut self.verifier {
+            *verifier = Arc::new(Verifier { passed: Arc::default(), ..Verifier::clone(verifier) });
+            Arc::make_mut(&mut self.config).dangerous().set_certificate_verifier(verifier.clone());
+        }
         let keeper =
             folder.zip(self.verifier.clone()).map(|(folder, verifier)| Keeper::new(folder, verifier));
-        let sessions = Arc::new(Sessions::new(count, keeper));
+        let sessions = Arc::new(Sessions::new(count, keeper, self.verifier.clone()));
         Arc::make_mut(&mut self.config).resumption = rustls::client::Resumption::store(sessions.clone());
         Self { sessions: Some(sessions), ..self }
     }

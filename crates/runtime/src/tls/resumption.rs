@@ -16,11 +16,12 @@ use rustls::NamedGroup;
 use rustls::client::{
     ClientSessionMemoryCache, ClientSessionStore, Tls12ClientSessionValue, Tls13ClientSessionValue,
 };
-use rustls::pki_types::ServerName;
+use rustls::pki_types::{ServerName, UnixTime};
 use tokio::time::Instant;
 
 use super::known_server::KnownServer;
 use super::saved::{self, FileName, Keeper, Record};
+use super::verifier::Verifier;
 
 /// An address that turns early data down this often in a row is most likely several servers behind a balancer...
 const MISSES: u32 = 2;
@@ -43,6 +44,8 @@ pub(super) struct Sessions {
     most_early: usize,
     /// With it, QUIC's handshakes are BoringSSL's, and each ticket for early data has a file.
     pub(super) keeper: Option<Keeper>,
+    /// There is none if the app brought its own.
+    verifier: Option<Arc<Verifier>>,
     last_forgot: Mutex<Option<Instant>>,
 }
 
@@ -80,6 +83,8 @@ pub struct Resumption {
     address: SocketAddr,
     /// The ticket to offer, until TLS takes it.
     chosen: Mutex<Option<Ticket>>,
+    /// There is such a ticket, so the connection may show a certificate that its server has since replaced.
+    pub offers_ticket: bool,
     /// The address token that came with it.
     pub(super) token: Option<Bytes>,
     /// Present if early data is to be offered.
@@ -103,13 +108,14 @@ enum Progress {
 }
 
 impl Sessions {
-    pub(super) fn new(count: usize, keeper: Option<Keeper>) -> Self {
+    pub(super) fn new(count: usize, keeper: Option<Keeper>, verifier: Option<Arc<Verifier>>) -> Self {
         Self {
             general: ClientSessionMemoryCache::new(count),
             spares: Mutex::default(),
             early: Mutex::default(),
             most_early: if keeper.is_some() { saved::MAX_FILES } else { count / 8 },
             keeper,
+            verifier,
             last_forgot: Mutex::default(),
         }
     }
@@ -123,6 +129,13 @@ impl Sessions {
         early.retain(|early| early.name != *name);
         if let Some(keeper) = &self.keeper {
             keeper.files(name).into_iter().for_each(|file| _ = keeper.claim(file));
+        }
+    }
+
+    /// A resumed session shows no certificate, and its ticket brings the next. So the first is judged again at each dial.
+    fn forget_unless_trusted(&self, name: &ServerName<'_>) {
+        if self.verifier.as_ref().is_some_and(|verifier| !verifier.still_passes(name, UnixTime::now())) {
+            self.forget(&name.to_owned());
         }
     }
 
@@ -238,6 +251,7 @@ impl ClientSessionStore for Sessions {
     }
 
     fn take_tls13_ticket(&self, name: &ServerName<'static>) -> Option<Tls13ClientSessionValue> {
+        self.forget_unless_trusted(name);
         self.general.take_tls13_ticket(name)
     }
 
@@ -271,6 +285,7 @@ impl Resumption {
         address: SocketAddr,
         wants_early: bool,
     ) -> Self {
+        sessions.forget_unless_trusted(&name);
         sessions.load(&name);
         let serves = |it: &EarlyTicket| wants_early && it.serves(&name, address);
         let misses = sessions.early.lock().iter().find(|it| serves(it)).map(|it| it.issuer.lock().misses);
@@ -285,6 +300,7 @@ impl Resumption {
             chosen = sessions.take_early(|it| it.name == name);
         }
         Self {
+            offers_ticket: chosen.is_some() || spare.is_some(),
             token: chosen.as_ref().and_then(|chosen| chosen.issuer.lock().token.clone()),
             chosen: Mutex::new(chosen.map(|chosen| chosen.ticket).or(spare)),
             sessions,

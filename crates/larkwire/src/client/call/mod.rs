@@ -19,8 +19,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::request::Parts;
-use http::{HeaderMap, HeaderValue, Request, Response};
+use http::{HeaderMap, HeaderValue, Request, Response, StatusCode};
 use http_body::Body as _;
+use larkwire_h3::OnSilence;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::attempts::Attempts;
@@ -66,6 +67,8 @@ pub(super) struct Call {
     long_upload: Option<UploadProgress>,
     /// Where the latest attempt has failed.
     last_edge: Option<Target>,
+    /// When the silence in which it has failed will have lasted for the request's [`MaxSilence`](crate::MaxSilence).
+    silence_ends_it_at: Option<Instant>,
 }
 
 /// The machine's next action, or its last if an attempt that was left open has brought that about.
@@ -148,6 +151,7 @@ impl Call {
             write: None,
             long_upload: None,
             last_edge: None,
+            silence_ends_it_at: None,
         }
     }
 
@@ -185,7 +189,7 @@ impl Call {
         if !again.headers.is_empty() {
             Arc::make_mut(&mut self.request.head).headers.extend(again.headers);
         }
-        let failure = Failure::on(link, error);
+        let failure = self.failure_on(link, error);
         let setback = failure.setback(link);
         self.last_edge = Some(link.target.clone());
         let cut = Event::Cut { setback, deadline: again.deadline, has_advanced: again.has_advanced };
@@ -296,7 +300,9 @@ impl Call {
 
     async fn attempt(&mut self, plan: Plan) -> Step {
         let began = self.request.log.elapsed();
-        let (link, early) = self.attempts.meanwhile(pin!(self.request.link_and_early_read(plan))).await?;
+        let deadline = self.silence_ends_it_at.take().map_or(plan.deadline, |time| time.min(plan.deadline));
+        let search = self.request.link_and_early_read(Plan { deadline, ..plan });
+        let (link, early) = self.attempts.meanwhile(pin!(search)).await?;
         if early.is_some() {
             self.attempts.tell(Event::SentEarly);
         }
@@ -336,9 +342,9 @@ impl Call {
 
         let (failure, stays_open) = match seen {
             Seen::End(Ok(response)) => return self.on_response(id, (response, link), plan).await,
-            Seen::End(Err(error)) => (Failure::on(&link, error), false),
+            Seen::End(Err(error)) => (self.failure_on(&link, error), false),
             Seen::LongSilence => (Failure::lasting(left_behind()), false),
-            Seen::Silence => (Failure::on(&link, left_behind()), true),
+            Seen::Silence => (self.failure_on(&link, left_behind()), true),
             Seen::Sickness(way) => {
                 self.request.sick_edges.push(link.target.address);
                 self.request.detour = way;
@@ -355,6 +361,20 @@ impl Call {
             self.attempts.end_of(id, &link, &failure)
         };
         Ok(self.attempts.fail(event, failure.error))
+    }
+
+    /// A limit on silence holds for the whole request, and so for the search for another link too.
+    fn failure_on(&mut self, link: &Link, error: Error) -> Failure {
+        if let Some((limit, OnSilence::Fail)) = self.request.options.controls.silence()
+            && error.kind() == ErrorKind::Silent
+        {
+            let end = after(link.heard_at().max(self.request.log.accepted()), limit.get());
+            if end <= Instant::now() {
+                return Failure::lasting(error);
+            }
+            self.silence_ends_it_at = Some(end);
+        }
+        Failure::on(link, error)
     }
 
     fn record_attempt(&self, link: &Link, began: Duration, connected: Instant) -> AttemptId {
@@ -453,6 +473,9 @@ impl Call {
             self.request.body.end_replays();
         }
         let Outgoing { route, profile, handle, log, .. } = &self.request;
+        if self.request.options.latest.is_some() && response.status() == StatusCode::CONFLICT {
+            route.numbers.hear_conflict(response.headers());
+        }
         route.budget.lock().earn();
         route.shed.on_response(link.room(), delivery.was_refused.then_some(*profile));
         let mut record = log.record();

@@ -25,6 +25,7 @@ use crate::client::route::{Class, Detour, Need, Rank, Route, Routes};
 use crate::client::timeouts;
 use crate::client::upload::Upload;
 use crate::connection::EarlyRequest;
+use crate::deadline::Deadline;
 use crate::order::ORDER;
 use crate::payment::{Handle, KEY};
 use crate::whole_writes::{FLAG, STREAM};
@@ -187,17 +188,19 @@ impl Outgoing {
         if self.needs_number {
             Box::pin(self.take_number(link, plan)).await?;
         }
-        if self.options.leave_before.is_some_and(|LeaveBefore(time)| SystemTime::now() >= time) {
-            let error = Error::new(Outcome::NotProcessed, ErrorKind::Timeout, "the request has expired");
-            return Err(Failure::lasting(error));
+        // A read may have left already as early data, and its answer may be there.
+        let is_overdue = Instant::now() >= plan.deadline && !self.profile.is_read();
+        if is_overdue || self.options.leave_before.is_some_and(|LeaveBefore(time)| SystemTime::now() >= time)
+        {
+            return Err(too_late());
         }
         self.body.replay(&self.log).map_err(Failure::lasting)
     }
 
     async fn take_number(&mut self, link: &Link, plan: Plan) -> Result<(), Failure> {
         let number = async {
-            let number =
-                self.route.numbers.next(link, &self.head.uri, self.timeouts_until(plan.deadline)).await;
+            let number = self.route.numbers.next(link, &self.head.uri, self.timeouts_until(plan.deadline));
+            let number = Deadline::at(plan.deadline).bound(number).await.ok_or_else(too_late)?;
             number.map_err(|error| Failure::on(link, error.with_outcome(Outcome::NotProcessed)))
         };
         if let Some(number) = before_sending(link, number).await? {
@@ -239,6 +242,11 @@ impl Outgoing {
     pub(super) fn timeouts_until(&self, deadline: Instant) -> Timeouts {
         Timeouts { head: deadline.saturating_duration_since(Instant::now()), ..self.timeouts }
     }
+}
+
+fn too_late() -> Failure {
+    let cause = "the request's time ran out before it could leave";
+    Failure::lasting(Error::new(Outcome::NotProcessed, ErrorKind::Timeout, cause))
 }
 
 /// Waits for what an attempt needs from `link` before it can leave, unless that link is abandoned first.

@@ -82,9 +82,10 @@ pub(super) fn implicit_handle(head: &Parts, is_keyed: bool) -> Option<Handle> {
     is_keyed.then(|| Handle::new(None).at(&head.uri))
 }
 
-/// The handle that goes with `response`. A redirect that has freed the key moves the payment to its host.
+/// The handle that goes with `response`. A redirect that has freed the key, and that keeps the method, moves the
+/// payment to its host.
 pub(super) fn handle_after(response: &Response<Body>, handle: Handle) -> Handle {
-    let has_freed = response.status().is_redirection()
+    let has_freed = matches!(response.status().as_u16(), 307 | 308)
         && Verdict::from_headers(response.headers()) == Some(Verdict::Invalid);
     let location = response.headers().get(LOCATION).filter(|_| has_freed);
     match location.and_then(|location| authority_of(location.as_bytes())) {

@@ -4,6 +4,7 @@
 //! been handed to the app. Such a request is sent again, and goes on where it stopped if the new response matches.
 //! A long one with a strong validator asks only for its rest. The first stays open until then, since an edge that is only suspected may yet finish it.
 
+mod identity;
 mod ranges;
 mod sources;
 
@@ -18,17 +19,18 @@ use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use http::{Method, Response};
 use http_body::{Body as _, Frame, SizeHint};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::ReusableBoxFuture;
 
+use self::identity::Identity;
 use self::ranges::Version;
-use self::sources::{Identity, Read, Sources, changed};
+use self::sources::{Read, Sources, changed};
 use super::backoff::{doubled, jittered};
 use super::call::{Again, Call, Reply, conclude, left_behind, retry_after};
 use super::link::Link;
 use super::route::{Need, Route};
 use super::success;
-use crate::deadline::{Deadline, after};
+use crate::deadline::{Deadline, SUSPENSION, after};
 use crate::payment::{Handle, Verdict};
 use crate::semantics;
 use crate::{Body, Error, ErrorKind, Outcome};
@@ -136,6 +138,8 @@ enum Event {
     Read(Read),
     Refetched(Box<Refetched>),
     Suspected(Link),
+    /// It shows that the app is still waiting.
+    Tick,
 }
 
 impl Download {
@@ -152,9 +156,15 @@ impl Download {
     }
 
     async fn read(&mut self) -> Result<Option<Frame<Bytes>>, Error> {
-        let stalled_at = after(Instant::now(), self.stall_limit);
+        let mut stalled_at = after(Instant::now(), self.stall_limit);
         loop {
-            match self.event(stalled_at).await? {
+            // An app may poll once and then pause. The time by which it misses a tick is its own, and no stall.
+            let tick = self.sources.is_long().then(|| Instant::now() + SUSPENSION);
+            let event = self.event(stalled_at, tick).await?;
+            stalled_at = after(stalled_at, tick.map_or(Duration::ZERO, |tick| tick.elapsed()));
+            match event {
+                Event::Tick => {}
+                Event::Read(Read::Repeated) => stalled_at = after(Instant::now(), self.stall_limit),
                 Event::Read(Read::Next(frame)) => {
                     self.failure = None;
                     self.refusals = 0;
@@ -199,7 +209,7 @@ impl Download {
     fn pause_after(&mut self, failure: &Error) -> Option<Duration> {
         let may_pass =
             failure.status().is_none_or(|status| matches!(status.as_u16(), 408 | 429 | 500 | 502..=504));
-        if !(self.sources.is_long() && failure.kind() == ErrorKind::Rejected && may_pass) {
+        if !(self.sources.may_be_long() && failure.kind() == ErrorKind::Rejected && may_pass) {
             return None;
         }
         let asked_for = failure.refusal().map_or(Duration::ZERO, |(headers, _)| retry_after(headers));
@@ -207,7 +217,7 @@ impl Download {
         Some(asked_for + jittered(doubled(REFUSAL_PAUSES, self.refusals - 1)))
     }
 
-    async fn event(&mut self, stalled_at: Instant) -> Result<Event, Error> {
+    async fn event(&mut self, stalled_at: Instant, tick: Option<Instant>) -> Result<Event, Error> {
         let Self { sources, is_event_stream, call, refetch, refetched_at, has_failed_once, .. } = self;
         let is_watched = *is_event_stream
             || (sources.takes_more()
@@ -228,11 +238,16 @@ impl Download {
             let Some(refetch) = refetch else { return pending().await };
             Box::new(refetch.await)
         };
+        let ticked = async {
+            let Some(tick) = tick else { return pending().await };
+            Box::pin(sleep_until(tick)).await;
+        };
         tokio::select! {
             biased;
             read = poll_fn(|cx| sources.poll_read(cx)) => Ok(Event::Read(read)),
             refetched = refetched => Ok(Event::Refetched(refetched)),
             suspicion = suspicion => suspicion,
+            () = ticked => Ok(Event::Tick),
             // A link limits its own stalls, but the app's wait goes on through a second fetch and the skipped bytes.
             () = async { Box::pin(Deadline::at(stalled_at)).await }, if refetched_at.is_some() => Err(stalled()),
         }

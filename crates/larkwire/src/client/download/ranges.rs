@@ -55,6 +55,13 @@ impl Version {
         Some(Self { tag: tag.clone(), codings, length, part })
     }
 
+    /// Whether the tag holds the file's length. nginx and Apache make theirs of that and a date, so two builds with one
+    /// date can share it, and it vouches for no byte.
+    pub(super) fn is_made_of_metadata(&self) -> bool {
+        let tag = String::from_utf8_lossy(self.tag.as_bytes()).to_ascii_lowercase();
+        self.length.is_some_and(|it| tag.contains(&format!("{it:x}")) || tag.contains(&it.to_string()))
+    }
+
     /// The headers that ask for this body from `offset` on, or for all of a newer version.
     pub(super) fn ask_from(&self, offset: u64) -> HeaderMap {
         let range = match self.part {

@@ -2,23 +2,23 @@
 //!
 //! Each is checked against all that the app has read, and dropped if it differs. So whichever ends the body, what
 //! the app has read is exactly that one's response. Past [`REPLAY_LIMIT`] a strong validator has to vouch for that, and
-//! only the last bytes are checked.
+//! only the last bytes are checked. If the validator is one that two versions can share, the response is fetched from its
+//! start, and checked against a hash.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
-use http::header::{AGE, ALT_SVC, CACHE_STATUS, CONTENT_LENGTH, DATE, RETRY_AFTER};
-use http::{HeaderMap, Response, StatusCode};
+use http::header::RETRY_AFTER;
+use http::{HeaderMap, Response};
 use http_body::{Body as _, Frame};
+use ring::digest::{self, Digest, SHA256};
 
+use super::identity::Identity;
 use super::ranges::{Fit, Version};
 use crate::client::link::Link;
 use crate::client::upload::REPLAY_LIMIT;
-use crate::payment::VERDICT;
-use crate::semantics;
-use crate::shedding::{FULL, SHEDDING};
 use crate::{Body, Error, ErrorKind, Outcome};
 
 /// How much of a long body is kept, and fetched twice. It may show a validator that two versions share, and it keeps the
@@ -32,6 +32,8 @@ pub(super) struct Sources {
     /// All that the app has read, or the end of a long body. `None` once it cannot be matched against another response.
     kept: Option<VecDeque<Bytes>>,
     kept_bytes: usize,
+    /// The hash of all that came before `kept`, if the validator cannot vouch for that.
+    earlier: Option<digest::Context>,
     delivered_bytes: u64,
 }
 
@@ -39,6 +41,8 @@ pub(super) struct Sources {
 pub(super) enum Read {
     /// What the app has not read before, or the body's end.
     Next(Option<Frame<Bytes>>),
+    /// The newest source has repeated more of what the app has read, as it was asked to.
+    Repeated,
     /// The newest source has failed, and is gone.
     Failed(Link, Error),
     /// The newest source has given all of a part that ends before the body does, and is gone.
@@ -54,6 +58,8 @@ struct Source {
     joined_at: u64,
     /// How much `body` has yet to repeat that can no longer be checked.
     unchecked: u64,
+    /// What those bytes are checked against all the same, once they have all come.
+    proof: Option<Proof>,
     /// What the app has read after that, and `body` has yet to repeat.
     to_skip: VecDeque<Bytes>,
     /// What is left of the length that it must have, where no `content-length` holds it to that.
@@ -67,37 +73,19 @@ struct Source {
     read_ahead: VecDeque<Option<Frame<Bytes>>>,
 }
 
-/// A head, less the fields that say only when and how it was delivered. Any other, such as a cookie or a
-/// signature, may belong with the body of its own execution.
-pub(super) struct Identity {
-    status: StatusCode,
-    headers: HeaderMap,
-    /// An edge adds it if it happens to have read the whole response, so one fetch may have it and another not.
-    length: Option<u64>,
-    /// With it, the bytes of a long body are the same whatever the other fields are.
-    version: Option<Version>,
-}
-
-impl Identity {
-    pub(super) fn of(response: &Response<Body>, version: Option<Version>) -> Self {
-        let mut headers = response.headers().clone();
-        for name in [DATE, AGE, ALT_SVC, CACHE_STATUS, FULL, SHEDDING, VERDICT] {
-            headers.remove(name);
-        }
-        let length = headers.remove(CONTENT_LENGTH).as_ref().and_then(semantics::number);
-        Self { status: response.status(), headers, length, version }
-    }
-
-    fn admits(&self, other: &Self) -> bool {
-        (self.status, &self.headers) == (other.status, &other.headers)
-            && self.length.zip(other.length).is_none_or(|(own, others)| own == others)
-    }
+/// The bytes that a source must begin with, though they are no longer kept.
+struct Proof {
+    due: Digest,
+    so_far: digest::Context,
 }
 
 impl Sources {
     pub(super) fn new(identity: Identity, body: Body, link: Link, is_repeatable: bool) -> Self {
         let open = vec![Source::new(link, body)];
-        Self { open, identity, kept: is_repeatable.then(VecDeque::new), kept_bytes: 0, delivered_bytes: 0 }
+        let needs_proof = identity.version.as_ref().is_some_and(Version::is_made_of_metadata);
+        let earlier = needs_proof.then(|| digest::Context::new(&SHA256));
+        let kept = is_repeatable.then(VecDeque::new);
+        Self { open, identity, kept, kept_bytes: 0, earlier, delivered_bytes: 0 }
     }
 
     /// The link of the newest source, unless none is left.
@@ -124,10 +112,16 @@ impl Sources {
         self.takes_more() && self.kept_from() > 0
     }
 
+    /// Whether the response is long or may turn out so, and can go on at any point.
+    pub(super) fn may_be_long(&self) -> bool {
+        let Identity { version, length, .. } = &self.identity;
+        self.takes_more() && version.is_some() && length.is_none_or(|length| length > REPLAY_LIMIT as u64)
+    }
+
     /// The headers for another fetch. A short response is asked for whole, which any cache can answer.
     pub(super) fn ask_for_the_rest(&self) -> HeaderMap {
         match &self.identity.version {
-            Some(version) if self.is_long() => version.ask_from(self.kept_from()),
+            Some(version) if self.is_long() && self.earlier.is_none() => version.ask_from(self.kept_from()),
             _ => HeaderMap::new(),
         }
     }
@@ -145,6 +139,13 @@ impl Sources {
             return Err(changed());
         }
         let is_a_part = fit.start > 0;
+        let proof = match &self.earlier {
+            Some(_) if is_a_part => return Err(changed()),
+            Some(earlier) if unchecked > 0 => {
+                Some(Proof { due: earlier.clone().finish(), so_far: digest::Context::new(&SHA256) })
+            }
+            _ => None,
+        };
         if is_a_part {
             // It need not catch up, and two would share the link.
             self.open.clear();
@@ -152,6 +153,7 @@ impl Sources {
         self.open.push(Source {
             joined_at: self.delivered_bytes,
             unchecked,
+            proof,
             to_skip,
             owed,
             is_short: fit.is_short,
@@ -161,7 +163,7 @@ impl Sources {
         Ok(())
     }
 
-    /// A short response is often made for one request, so its whole head must match, whatever its validator says.
+    /// A short response is often made for one request, so its head must match too.
     fn fit(&self, other: &Identity) -> Option<Fit> {
         if self.kept_from() == 0 && self.identity.admits(other) {
             return Some(Fit { start: 0, length: self.identity.length.or(other.length), is_short: false });
@@ -191,6 +193,7 @@ impl Sources {
                     frame.iter().for_each(|frame| self.record(index, frame));
                     return Poll::Ready(Read::Next(frame));
                 }
+                Poll::Ready(Read::Repeated) => return Poll::Ready(Read::Repeated),
                 Poll::Ready(loss) => {
                     self.open.remove(index);
                     if index == self.open.len() {
@@ -214,6 +217,9 @@ impl Sources {
                 while is_long && self.kept_bytes > OVERLAP_BYTES {
                     let first = kept.front_mut().expect("the bytes are in it");
                     let surplus = first.len().min(self.kept_bytes - OVERLAP_BYTES);
+                    if let Some(earlier) = &mut self.earlier {
+                        earlier.update(&first[..surplus]);
+                    }
                     first.advance(surplus);
                     self.kept_bytes -= surplus;
                     kept.pop_front_if(|first| first.is_empty());
@@ -235,6 +241,7 @@ impl Source {
             body,
             joined_at: 0,
             unchecked: 0,
+            proof: None,
             to_skip: VecDeque::new(),
             owed: None,
             is_short: false,
@@ -250,6 +257,7 @@ impl Source {
                 Ok(frame) => match frame.map(Frame::into_data) {
                     Some(Ok(data)) => match self.skip(data) {
                         None => break Read::Differed,
+                        Some(_) if self.proof.is_some() => break Read::Repeated,
                         Some(rest) if rest.is_empty() => {}
                         Some(rest) => break Read::Next(Some(Frame::data(rest))),
                     },
@@ -290,6 +298,14 @@ impl Source {
     fn skip(&mut self, mut data: Bytes) -> Option<Bytes> {
         let unchecked = self.unchecked.min(data.len() as u64);
         self.unchecked -= unchecked;
+        if let Some(proof) = &mut self.proof {
+            proof.so_far.update(&data[..unchecked as usize]);
+        }
+        if let Some(Proof { due, so_far }) = self.proof.take_if(|_| self.unchecked == 0)
+            && so_far.finish().as_ref() != due.as_ref()
+        {
+            return None;
+        }
         data.advance(unchecked as usize);
         while let Some(old) = self.to_skip.front_mut().filter(|_| !data.is_empty()) {
             let overlap = old.len().min(data.len());

@@ -58,6 +58,8 @@ pub(super) enum Next {
     /// Store it as refused.
     Refused,
     Unknown,
+    /// Its key has run on a route that now takes no payments, so only a question can bring its result.
+    Ask,
     /// It stays first, with its handle.
     Keep,
     /// It stays first, as unsent.
@@ -83,6 +85,7 @@ impl Call {
     pub(super) fn judge(self, heard: Heard, has_not_run: bool) -> Next {
         let is_lasting = match heard {
             Heard::Verdict(Verdict::Completed, _) => return Next::Completed,
+            Heard::Verdict(Verdict::Unknown, StatusCode::CONFLICT) if self != Self::Ask => return Next::Ask,
             Heard::Verdict(verdict, status) => self.is_lasting(verdict, status),
             Heard::Unsendable => true,
             Heard::Nothing => false,

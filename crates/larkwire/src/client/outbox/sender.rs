@@ -95,8 +95,10 @@ impl Sender {
     }
 
     async fn bring_to_its_end(&self, entry: &mut Entry, is_copy: bool) -> Result<Option<Fate>, OutboxError> {
+        let mut follow_up = None;
         loop {
-            let stage = match plan(&entry.stage, is_copy, time_left(entry).is_zero()) {
+            let usual = plan(&entry.stage, is_copy, time_left(entry).is_zero());
+            let stage = match follow_up.take().unwrap_or(usual) {
                 Plan::Report => return Ok(Some(stored_fate(&entry.stage))),
                 Plan::GiveUp => return Ok(Some(unknown(entry, "its server keeps no ledger"))),
                 Plan::Disown => {
@@ -116,6 +118,10 @@ impl Sender {
                             return Ok(Some(Fate::Completed { status }));
                         }
                         Next::Unknown => return Ok(Some(unknown(entry, error.cause()))),
+                        Next::Ask => {
+                            follow_up = Some(Plan::Call(Call::Ask));
+                            continue;
+                        }
                         Next::Keep => return Err(stuck(entry, error.with_outcome(Outcome::OutcomeUnknown))),
                         Next::StartAfresh if time_left(entry).is_zero() => Stage::Expired,
                         Next::StartAfresh => {

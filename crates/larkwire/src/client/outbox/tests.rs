@@ -263,7 +263,7 @@ async fn an_entry_whose_file_gives_an_error_stays_until_it_is_removed() {
 
 #[test]
 fn a_refusal_that_may_be_about_a_token_or_a_route_ends_no_entry() {
-    for status in [301, 308, 401, 403, 404, 405, 419, 429, 501] {
+    for status in [301, 302, 307, 308, 401, 403, 404, 405, 419, 429, 501] {
         let heard = Heard::Verdict(Verdict::Invalid, StatusCode::from_u16(status).unwrap());
         assert_eq!(Call::First.judge(heard, true), Next::StartAfresh, "{status}");
         assert_eq!(Call::Resume.judge(heard, false), Next::Keep, "{status}");
@@ -303,4 +303,11 @@ async fn no_attempt_leaves_after_its_time_by_the_devices_clock() {
     };
     assert!(send(std::time::SystemTime::now() + Duration::from_secs(3600)).await.is_ok());
     assert_eq!(send(UNIX_EPOCH).await.unwrap_err().outcome(), crate::Outcome::NotProcessed);
+}
+
+#[test]
+fn an_entry_whose_key_is_in_use_at_a_retired_route_is_asked_about() {
+    let in_use = Heard::Verdict(Verdict::Unknown, StatusCode::CONFLICT);
+    assert_eq!(Call::Resume.judge(in_use, false), Next::Ask);
+    assert_eq!(Call::Ask.judge(in_use, false), Next::Unknown);
 }

@@ -158,7 +158,7 @@ mod tests {
         let mut store = RootCertStore::empty();
         store.add(roots[0].clone()).unwrap();
         let standard = WebPkiServerVerifier::builder_with_provider(store.into(), provider()).build().unwrap();
-        let verifier = Arc::new(Verifier { standard, roots, pins: Vec::new() });
+        let verifier = Arc::new(Verifier { passed: Arc::default(), standard, roots, pins: Vec::new() });
         let keeper = Keeper::new(TicketFolder::on_disk(&path), verifier);
         let name = ServerName::try_from("localhost").unwrap();
         let [file] = keeper.files(&name)[..] else { panic!("the folder has one ticket") };

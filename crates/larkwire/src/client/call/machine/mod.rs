@@ -319,14 +319,7 @@ impl Machine {
         let Judgement { outcome, worth } =
             self.judge(answer, self.doubt.may_have_run_besides(&attempt.departure));
         self.settle(attempt, outcome);
-        // A redirect frees a key, but a later attempt may have taken that since.
-        let is_outdated = !is_latest
-            && answer.status.is_redirection()
-            && outcome == Outcome::NotProcessed
-            && matches!(self.kind, Kind::Payment(_))
-            && self.doubt.may_have_run();
         let remedy = match worth {
-            Worth::ForTheApp if is_outdated => Remedy::None,
             Worth::ForTheApp => return self.deliver(id),
             Worth::Withheld => {
                 let is_invalid = answer.ruling.is_some_and(|ruling| ruling.verdict == Verdict::Invalid);

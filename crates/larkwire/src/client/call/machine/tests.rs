@@ -314,10 +314,9 @@ impl World {
                     && self.payment().is_some()
                     && !self.is_question
                 {
-                    let is_latest = self.step == Step::Await && id.0 + 1 == self.attempts.len();
                     assert!(
-                        is_latest || !self.may_have_run_besides(Some(id)),
-                        "an outdated redirect moves it"
+                        !self.may_have_run_besides(Some(id)),
+                        "a redirect moves it while it may run here"
                     );
                 }
                 assert!(!delivery.leaves_handle_unused || !may_have_run);

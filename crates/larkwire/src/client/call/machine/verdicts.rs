@@ -9,7 +9,7 @@ use super::action::MayChange;
 use super::event::Answer;
 use super::remedy::Remedy;
 use super::ruling::{Reason, Ruling, Slots};
-use super::{Key, Kind, Machine, Protection};
+use super::{Kind, Machine, Protection};
 use crate::Outcome;
 use crate::payment::Verdict;
 
@@ -72,9 +72,8 @@ impl Machine {
                 Remedy::None
             }
             Verdict::Unknown => Remedy::BackOff(ruling.retry_after),
-            // An app that knows the key can follow a redirect with it.
-            Verdict::Invalid if status.is_redirection() && self.app_knows_key() => return Worth::ForTheApp,
-            // A 4xx would read as "it did not run", which holds for this attempt only.
+            // A 4xx would read as "it did not run", which holds for this attempt only. A redirect would have it run
+            // elsewhere, while another attempt may yet arrive here.
             Verdict::Invalid | Verdict::Mismatch | Verdict::Taken
                 if another_may_have_run && self.kind != Kind::Read =>
             {
@@ -94,10 +93,6 @@ impl Machine {
             // An earlier call may have used the app's own key, and no stamp can speak for that one.
             Reason::NotKnown | Reason::LedgerDown | Reason::CannotServe => self.has_own_key(),
         }
-    }
-
-    fn app_knows_key(&self) -> bool {
-        matches!(self.kind, Kind::Payment(payment) if payment.is_held || payment.key == Key::Own)
     }
 
     /// Whether a response with no verdict could read as "it did not run" although another attempt did.
