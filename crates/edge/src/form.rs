@@ -8,6 +8,8 @@ use memchr::{memchr, memchr2, memmem};
 /// Longer than any spelling of the field's name with a method.
 const MOST_FIELD_BYTES: usize = 256;
 const MOST_PART_HEAD_BYTES: usize = 8 << 10;
+/// Bounds the work on one part's head. One that has more may be the field.
+const MOST_NAMES: usize = 16;
 /// RFC 2046 section 5.1.1.
 const MOST_BOUNDARY_BYTES: usize = 70;
 
@@ -217,7 +219,10 @@ fn names_method(head: &[u8]) -> bool {
     let head = String::from_utf8_lossy(head).to_ascii_lowercase().replace(['"', '\\'], "");
     [head.replace(['\r', '\n'], ""), head.replace(['\r', '\n'], ";")].iter().any(|head| {
         let names = head.match_indices("name").filter(|(at, _)| !head[..*at].ends_with("file"));
-        names.chain(head.match_indices("content-id")).any(|(at, word)| {
+        names.chain(head.match_indices("content-id")).enumerate().any(|(count, (at, word))| {
+            if count == MOST_NAMES {
+                return true;
+            }
             let rest = &head.as_bytes()[at + word.len()..];
             let sign = rest.iter().position(|byte| !b"*0 \t".contains(byte)).unwrap_or(rest.len());
             let [b'=' | b':', value @ ..] = &rest[sign..] else { return false };

@@ -36,7 +36,7 @@ impl FormGuard {
         }
         let types = Vec::from_iter(head.values(b"content-type"));
         let is_coded = head.values(b"content-encoding").any(|it| !it.eq_ignore_ascii_case(b"identity"));
-        let form = Form::of(&types, is_coded).map_err(|Overridden| Refusal::WRONG_METHOD)?;
+        let form = Form::of(&types, is_coded).map_err(|Overridden| Refusal::UNCLEAR_FORM)?;
         Ok(form.map(|form| Self { form, lists: lists().cloned().collect(), unread: head.length }))
     }
 

@@ -221,6 +221,8 @@ async fn methods_apply_to_the_method_that_a_body_names() {
             }
         }
     }
+    let packed = [("content-type", "application/x-www-form-urlencoded"), ("content-encoding", "gzip")];
+    assert_eq!(site.ask(request("POST", "/", &packed, "packed")).await.gist(), (415, Some(Invalid)));
     assert_eq!(backend.requests(), 8);
 }
 
