@@ -151,6 +151,7 @@ They have a ★ in the tables below.
 | [phones-wait](phones-wait.md) | How does the edge see a phone's wait, and what does that cost? |
 | [sticky-pools](sticky-pools.md) | Who is a sticky client, and how does the edge learn that a backend refuses its certificate? |
 | [rotation](rotation.md) | What does the secret protect, and when does a certificate's file count? |
+| [other-ways](other-ways.md) | Whose terms does a request get that reaches another route's handler? |
 | [admission](admission.md) | Which routes must admit a request? |
 | [framing](framing.md) | What shows a whole body or a clean connection? |
 | [cache-changes](cache-changes.md) | Which fetch may store after a write or a purge? |
