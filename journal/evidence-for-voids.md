@@ -14,7 +14,7 @@ The ledger records the permission, so that losing it is safe. The format stays 3
 | What a handler is | Route, pool, host, method, and the backend's path with plain IDs folded | The route alone lets a sound handler vouch for a rowless one. Folding every segment with a digit merges `/v1/pay` and `/v2/pay`. The query holds free text, so no handler would be proved twice. |
 | Where a proof is kept | A note among each shard's results, renewed four times in a retention | A kept address never expires, and clients choose the paths. One shard for all would stop every void while it is down. |
 | How a loss cancels proofs | Their addresses hash the ledger's identity | Deleting them needs a command, and edges find some losses by themselves. |
-| How a service is known | The same backends, listed on the same machine, are one service. Others must give the result of a sample, which is the finished attempt in a note | Certificates: two services share a wildcard. The list of backends alone: regions differ, and two services' sidecars do not. A setting: it would be wrong by default. The asker's own proof of the handler: two services may share a host and a path. |
+| How a service is known | The same backends, seen from the same machine, are one service. Others must give the result of a sample, which is the finished attempt in a note | Certificates: two services share a wildcard. The list of backends alone: regions differ, and two services' sidecars do not. A setting: it would be wrong by default. The asker's own proof of the handler: two services may share a host and a path. |
 | The sample's key and user | The payment's name stands for both | The ledger keeps no finished payment's key, and a handler may require the headers. |
 | How old a void may be | The claim's own retention, by its shard's clock and by that machine's time | The asking edge's retention may have grown. Edges' clocks differ from each other. |
 | A retry that meets a live attempt | It asks only if a void would be believed | Asking would void a sound attempt whose key nobody could then free. |
@@ -31,4 +31,4 @@ The ledger records the permission, so that losing it is safe. The format stays 3
 - A handler that was proved and then stops keeping rows is believed until its first success. So is code that only the query or the body leads to.
 - A stranger can bar a route on which some path answers with an unmarked 2xx or 3xx.
 - A claim of 0.6.0 names no handler or service. Only `voids --allow` lets it be voided, and then any edge with its route's name can.
-- If a claim's own backends have never given a result, the sample is any of its route and host. Two services with the same route and host cannot be told apart then.
+- If a claim's own backends have never given a result, the sample is one of its route and host, from before the claim if there is one. Two services with the same route and host cannot be told apart then.

@@ -1,5 +1,7 @@
 //! A pool's backends as one worker sees them at one time, and which of them is best for a request.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +22,8 @@ pub(super) struct Lineup {
     heaviest: u64,
     /// See [`Pool::source`](super::Pool::source).
     pub(super) source: Arc<str>,
+    /// See [`Pool::members`](super::Pool::members).
+    pub(super) members: u64,
     pub(super) limits: Limits,
     pub(super) is_sticky: bool,
     sticky_by: Option<Header>,
@@ -64,10 +68,12 @@ impl Lineup {
         if seats.iter().any(|seat| seat.weight != heaviest || seat.priority > 0) {
             weights().for_each(|weight| tickets.push(tickets.last().unwrap_or(&0) + weight));
         }
+        let names = BTreeSet::from_iter(seats.iter().map(|seat| &*seat.upstream.backend.name));
         Self {
             tickets,
             heaviest,
             source: settings.source().into(),
+            members: BuildHasherDefault::<DefaultHasher>::default().hash_one(names),
             limits: Limits::of(settings),
             is_sticky: settings.sticky,
             sticky_by: settings.sticky_by.clone(),

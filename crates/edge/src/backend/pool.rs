@@ -81,6 +81,11 @@ impl Pool {
         self.lineup.load().source.clone()
     }
 
+    /// A hash of the backends that it has now.
+    pub(crate) fn members(&self) -> u64 {
+        self.lineup.load().members
+    }
+
     /// Whether every one of its backends can be sent these after a body with a length, as HTTP/1.1 has no way to.
     pub(crate) fn can_deliver(&self, trailers: &HeaderMap) -> bool {
         !self.lineup.load().has_http1 && !super::http2::are_large(trailers)

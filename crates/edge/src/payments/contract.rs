@@ -10,7 +10,7 @@ use larkwire_ledger::{AttemptId, Author, Ending, Key, PaymentId, Question, Word}
 use larkwire_runtime::Body;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_local;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::grpc;
 use super::keyed::Keyed;
@@ -189,7 +189,11 @@ impl<'a> Asking<'a> {
         let (sender, held) = oneshot::channel();
         let held = self.client.and(Some(held));
         let mut reply = Reply::withheld(sender, self.route.share_of(peer, allowance));
-        let ended = reply.collect(response, end, &self.route.rules, self.turns.lane(peer)).await?;
+        // The response is a saved one, however long a stream of its type may take.
+        let reading = reply.collect(response, end, &self.route.rules, self.turns.lane(peer));
+        let ended = timeout(self.route.rules.head_timeout(), reading)
+            .await
+            .map_err(|_| Refusal::BACKEND_TIMEOUT)??;
         note(&ended);
         let Some(held) = held else { return Ok(Fetched::NotNow) };
         if reply.is_lost() {

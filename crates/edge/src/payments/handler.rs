@@ -22,8 +22,9 @@ pub(super) fn of(head: &Head, keyed: &Keyed, route: &Route) -> Handler {
     Handler::new(&name, selectors, deployment(route))
 }
 
+/// A file or a DNS name may come to list another service's backends.
 pub(super) fn deployment(route: &Route) -> Deployment {
-    Deployment::new(&backends(route))
+    Deployment::new(&format!("{} {}", backends(route), route.pool.members()))
 }
 
 /// Where the route's questions go, in the words of its settings.

@@ -8,9 +8,9 @@ use larkwire_ledger::{
 };
 
 use super::keyed::Keyed;
-use super::stored;
 use super::streaming::Ended;
 use super::unfinished::Unfinished;
+use super::{stored, trip};
 
 /// How long a client waits for the ledger, if its backend keeps the result too.
 pub(super) const STORE_WAIT: Duration = Duration::from_secs(2);
@@ -28,6 +28,7 @@ pub(super) struct Receipt {
     /// `None` if no retry can be given it.
     response: Option<Response>,
     settlement: Settlement,
+    ends_a_doubt: bool,
 }
 
 pub(super) enum Filing {
@@ -47,7 +48,12 @@ impl Receipt {
             None if is_named => Kept::AtBackend,
             None => Kept::Nowhere,
         };
-        Self { settlement: claim.settlement(ending, kept), ending, response }
+        Self {
+            settlement: claim.settlement(ending, kept),
+            ending,
+            response,
+            ends_a_doubt: trip::ends_a_doubt(ended),
+        }
     }
 
     /// Gives nothing if the ledger is out of reach, or another attempt has yet to end.
@@ -60,6 +66,11 @@ impl Receipt {
                 Err(_) => return None,
             }
             match Box::pin(ledger.claim(attempt, &bid.payment, bid.reclaim)).await {
+                // A later attempt may have charged.
+                Ok(Decision::Claimed(claim)) if claim.is_reclaimed() && !self.ends_a_doubt => {
+                    claim.abandon();
+                    return Some(Filing::Displaced);
+                }
                 Ok(Decision::Claimed(claim)) => {
                     let kept = self.response.as_ref().map_or(Kept::Nowhere, Kept::Here);
                     self.settlement = claim.settlement(self.ending, kept);

@@ -1,5 +1,6 @@
 //! One payment's task: it claims the key, forwards the request, and ends the claim by what is then known.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use http::{Response, StatusCode};
@@ -15,7 +16,7 @@ use super::settling::{End, Finding};
 use super::streaming::{Ended, Reply};
 use super::trip::{self, Arrival, Trip};
 use super::unfinished::{Unfinished, log_doubt};
-use super::{Payments, contract};
+use super::{Payments, contract, grpc};
 use crate::cache::Write;
 use crate::config::STATE_REFUSALS;
 use crate::head::Head;
@@ -108,20 +109,22 @@ impl Run<'_> {
         drop(timer);
         drop(place);
         while let Ok(Decision::Refused(status @ (Status::Running | Status::InDoubt))) = &decision {
-            if let Some(status) = Box::pin(self.wait_for_claim(status, &mut pursuit)).await {
+            let status = match Box::pin(self.wait_for_claim(status, &mut pursuit)).await {
+                ControlFlow::Continue(status) if reply.is_awaited() => status,
+                ControlFlow::Continue(status) | ControlFlow::Break(status) => {
+                    return Ok(Decision::Refused(status));
+                }
+            };
+            let Ok(_place) = timeout_at(pursuit.deadline(), payments.turns.poll()).await else {
                 return Ok(Decision::Refused(status));
-            }
-            if !reply.is_awaited() {
-                break;
-            }
-            let Ok(_place) = timeout_at(pursuit.deadline(), payments.turns.poll()).await else { break };
+            };
             decision = look().await;
         }
         decision.map_err(|error| payments.ledger_failed(&error, keyed))
     }
 
-    /// Returns when it is time to look again, or else what the client is to be told.
-    async fn wait_for_claim(&self, status: &Status, pursuit: &mut Pursuit) -> Option<Status> {
+    /// Says whether to look again, and what the client is to be told if there is no further look.
+    async fn wait_for_claim(&self, status: &Status, pursuit: &mut Pursuit) -> ControlFlow<Status, Status> {
         let (claim, inquiry) = self.payments.open_claim(self.keyed, status).await;
         match pursuit.on_claim(Instant::now(), claim) {
             Next::Ask { until } => {
@@ -131,9 +134,9 @@ impl Run<'_> {
                 }
             }
             Next::Wait(time) => sleep_until(time).await,
-            Next::Tell(status) => return Some(status),
+            Next::Tell(status) => return ControlFlow::Break(status),
         }
-        None
+        ControlFlow::Continue(claim.status())
     }
 
     async fn attempt(
@@ -167,7 +170,14 @@ impl Run<'_> {
                 };
             }
         };
-        let arrival = Arrival { claim: &claim, head, route, reply, lane: payments.turns.lane(keyed.peer) };
+        let arrival = Arrival {
+            claim: &claim,
+            head,
+            is_grpc_call: grpc::Framing::of(&keyed.formats).is_some(),
+            route,
+            reply,
+            lane: payments.turns.lane(keyed.peer),
+        };
         let trip = match (sent, &inquiry) {
             (Err(refusal), _) => Trip::failed(refusal),
             (Ok(relayed), Some(_)) => arrival.judge_by_contract(relayed, || payments.bar_voids(route)).await,

@@ -122,6 +122,12 @@ impl Reply {
         let length = headers::content_length(head.headers()).or(body.size_hint().exact());
         let (began, age_limit) = (Instant::now(), if length.is_some() { SLOW_AGE } else { STREAM_AGE });
         let mut flows_at = (length.is_none() && has_type(&head, &STREAM_TYPES)).then_some(began + GRACE);
+        // Where a call's error may be asked about or tried again, its head waits for a message, so that it can be replaced.
+        let may_be_replaced = rules.payments.settle_path.is_some() || rules.payments.backend_deduplicates;
+        let mut awaits_a_message = flows_at.is_some() && may_be_replaced && grpc::has_status(&head);
+        if awaits_a_message {
+            flows_at = Some(began + SLOW_AGE);
+        }
         let (mut data, mut trailers, mut total) = (Vec::new(), None, 0);
         let is_unframed = ending == Ending::ByClose;
         let is_json = has_type(&head, &["/json", "+json"]) && !has_type(&head, &STREAM_TYPES);
@@ -147,6 +153,9 @@ impl Reply {
                 Some(None) => break,
                 Some(Some(Ok(frame))) => match frame.into_data() {
                     Ok(piece) => {
+                        if std::mem::take(&mut awaits_a_message) {
+                            flows_at = Some(Instant::now() + GRACE);
+                        }
                         total += piece.len();
                         data.extend_from_slice(&piece);
                         json.take_if(|_| total > MAX_INSPECTED_BYTES);

@@ -36,6 +36,7 @@ pub(super) enum Trip {
 pub(super) struct Arrival<'a, L> {
     pub(super) claim: &'a Claim,
     pub(super) head: &'a Head,
+    pub(super) is_grpc_call: bool,
     pub(super) route: &'a Route,
     pub(super) reply: &'a mut Reply,
     /// It is awaited only if it is needed.
@@ -61,7 +62,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
     /// For a claim that was made under `settle_path`. An error is a result only if it names the attempt. A success is
     /// one anyway, and `on_unnamed_success` hears of it as soon as that is known.
     pub(super) async fn judge_by_contract(self, relayed: Relayed, on_unnamed_success: impl Fn()) -> Trip {
-        let Self { claim, head, route, reply, lane } = self;
+        let Self { claim, head, is_grpc_call, route, reply, lane } = self;
         let Relayed { mut response, ending, is_repeat } = relayed;
         let in_head = Marks::take(response.headers_mut());
         let status = response.status();
@@ -83,6 +84,10 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
                 return Trip::Unknown { cause: Refusal::GATEWAY_FAILED, objection };
             }
             None if is_grpc || only_mends_slashes(head, &response) => {}
+            None if is_grpc_call => {
+                on_unnamed_success();
+                return Trip::unknown(Refusal::GATEWAY_FAILED);
+            }
             None => on_unnamed_success(),
         }
         let ended = match reply.collect(response, ending, &route.rules, lane).await {
@@ -116,7 +121,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
 
     /// For any other claim. What a proxy may have made is a result only if it names an attempt.
     pub(super) async fn judge_by_status(self, relayed: Relayed) -> Trip {
-        let Self { claim, route, reply, lane, .. } = self;
+        let Self { claim, is_grpc_call, route, reply, lane, .. } = self;
         let Relayed { mut response, ending, is_repeat } = relayed;
         let in_head = Marks::take(response.headers_mut());
         let is_named = in_head.author(claim.attempt()).is_some();
@@ -130,7 +135,9 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
             };
         }
         let is_direct = route.rules.payments.backend_is_direct && !shows_a_proxy(&response);
-        if !is_named && may_be_a_gateways(response.status(), is_direct) {
+        // A proxy may be set to answer a failure with a page, or with a redirect to one.
+        let is_a_page = is_grpc_call && !grpc::has_status(&response) && response.status().as_u16() < 400;
+        if !is_named && (may_be_a_gateways(response.status(), is_direct) || is_a_page && !is_direct) {
             return Trip::unknown(Refusal::GATEWAY_FAILED);
         }
         let ended = match reply.collect(response, ending, &route.rules, lane).await {
@@ -282,7 +289,8 @@ fn may_end_a_doubt<B>(head: &Response<B>) -> bool {
         && head.headers().get(grpc::STATUS).is_none_or(|code| code == "0")
 }
 
-/// The same for the rest of it. In gRPC every answer is a 200, and a missing status is no success.
-fn ends_a_doubt(ended: &Ended) -> bool {
-    matches!(ended.grpc, grpc::Status::NotGrpc | grpc::Status::Code(grpc::OK))
+/// The same for all of it. In gRPC every answer is a 200, and a missing status is no success.
+pub(super) fn ends_a_doubt(ended: &Ended) -> bool {
+    may_end_a_doubt(&ended.response)
+        && matches!(ended.grpc, grpc::Status::NotGrpc | grpc::Status::Code(grpc::OK))
 }

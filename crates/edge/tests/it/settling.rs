@@ -278,6 +278,26 @@ async fn a_request_whose_claim_an_operator_has_settled_gets_that_result() {
 }
 
 #[tokio::test]
+async fn an_overtaken_attempts_error_is_no_result_while_its_successor_runs_or_is_in_doubt() {
+    for is_in_doubt in [false, true] {
+        let (site, mut backend) = Site::with_mock("backend_deduplicates = true\nrunning_wait = '1ms'").await;
+        let first = site.send(payment());
+        let overtaken = backend.next().await;
+        // The edge seems to have given the claim up.
+        site.lock_ledger().execute_batch("UPDATE unsettled SET abandoned = TRUE; COMMIT").unwrap();
+        let retry = site.send(payment());
+        let mut successor = Some(backend.next().await);
+        if is_in_doubt {
+            successor.take().unwrap().respond(NOT_YET).await;
+            assert_eq!(retry.await.unwrap().verdict, Some(Unknown));
+        }
+        overtaken.respond("HTTP/1.1 429 \r\ncontent-length: 0\r\n\r\n").await;
+        assert_eq!(first.await.unwrap().gist(), (409, Some(Running)));
+        assert_eq!(operator(&site).await.list().await.unwrap().len(), 1);
+    }
+}
+
+#[tokio::test]
 async fn a_fetch_that_fails_is_not_final_and_one_that_works_is_decoded_for_its_caller() {
     let (site, mut backend) = Site::with_mock(IMPATIENT).await;
     let first = site.send(payment());
@@ -690,6 +710,31 @@ mod grpc {
             let status = site.ask(with(status_query(), &[SECRET])).await;
             assert_eq!(status.verdict, Some(later));
         }
+    }
+
+    #[tokio::test]
+    async fn a_page_with_no_grpc_status_is_no_result_of_a_call() {
+        for (rules, expected) in [("", (502, Some(Unknown))), ("backend_is_direct = true", (201, None))] {
+            let (site, mut backend) = Site::with_mock(rules).await;
+            let sent = site.send(with(payment(), &[("content-type", "application/grpc-web")]));
+            backend.next().await.respond(PAID).await;
+            assert_eq!(sent.await.unwrap().gist(), expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_refusal_that_comes_long_after_its_head_reaches_its_caller() {
+        let (site, mut backend) = start().await;
+        let site = allowed(site).await;
+        let sent = site.send(call());
+        let (_request, mut respond) = backend.next().await;
+        let head = Response::builder().header("content-type", "application/grpc").body(()).unwrap();
+        let mut body = respond.send_response(head, false).unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        body.send_trailers(map(&[("grpc-status", "3")])).unwrap();
+        answer(&mut backend, "0", Some(("larkwire-void", None))).await;
+        let answer = sent.await.unwrap();
+        assert_eq!((answer.verdict, answer.trailers), (Some(Invalid), Some(map(&[("grpc-status", "3")]))));
     }
 
     #[tokio::test]

@@ -129,6 +129,19 @@ async fn other_backends_void_an_attempt_only_if_they_have_its_services_table() {
 }
 
 #[tokio::test]
+async fn a_route_that_has_moved_to_another_service_voids_none_of_the_formers_attempts() {
+    let (site, mut former) = Site::with_mock(IMPATIENT).await;
+    let paid = pay_soundly(&site, &mut former, "/pay").await;
+    let attempt = leave(&site, &mut former).await;
+    let mut successor = Mock::start();
+    let moved = site.sibling(&one_route(&[&successor.url], IMPATIENT)).await;
+    pay_soundly(&moved, &mut successor, "/pay").await;
+    question(&mut successor, &attempt).await.respond(void(&attempt)).await;
+    question(&mut successor, &paid).await.respond(void(&paid)).await;
+    moved.metric("larkwire_settle_questions_total{answer=\"unproven_void\"} 1").await;
+}
+
+#[tokio::test]
 async fn a_void_comes_too_late_after_the_claims_own_retention() {
     let mut backend = Mock::start();
     let routes = one_route(&[&backend.url], IMPATIENT);

@@ -57,7 +57,8 @@ impl Inquiry {
         let Some(forward) = self.forward else {
             return Ok(if is_allowed { Belief::Void(Void(self)) } else { Belief::Unproven });
         };
-        if !is_allowed && Subject::handler(&forward).read(self.driver(), era).await?.is_none() {
+        if !is_allowed && Subject::handler(&forward).read(self.driver(), era, forward.clock).await?.is_none()
+        {
             return Ok(Belief::Unproven);
         }
         if deployment == forward.deployment || !Safeguard::SameService.holds() {
@@ -65,7 +66,7 @@ impl Inquiry {
         }
         // An edge may die before its own backends have given a result.
         for subject in Subject::service(self, &forward) {
-            if let Some(note) = subject.read(self.driver(), era).await? {
+            if let Some(note) = subject.read(self.driver(), era, forward.clock).await? {
                 return Ok(Belief::IfShared(Sample { inquiry: self, note }));
             }
         }

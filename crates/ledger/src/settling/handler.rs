@@ -15,7 +15,7 @@ pub struct Handler {
     pub(crate) deployment: Deployment,
 }
 
-/// Backends as one machine's settings list them. Equal ones are one service's. Unequal ones may be too.
+/// Backends as one machine has them at one time. Equal ones are one service's. Unequal ones may be too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deployment(pub(crate) u64);
 

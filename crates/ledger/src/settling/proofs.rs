@@ -25,7 +25,7 @@ const PERIOD: Duration = Duration::from_secs(60);
 const MOST_REMEMBERED: usize = 4096;
 /// How often a process notes a subject within the retention.
 const RENEWALS: u32 = 4;
-/// How many of a subject's notes are read to find a recent one.
+/// How many of a subject's notes are read to choose among.
 const NOTES_READ: usize = 32;
 
 /// An attempt that has a result at its backend.
@@ -99,15 +99,19 @@ impl Subject {
         address(prefix, 0)..=address(prefix, u64::MAX)
     }
 
-    /// A recent one of its notes, whose attempt the backend is the likeliest to remember.
-    pub(super) async fn read(self, driver: &Driver, era: i64) -> Result<Option<Note>, Error> {
+    /// One of its notes from shortly before `time`, or else from shortly after. A route may have moved to another service
+    /// since.
+    pub(super) async fn read(self, driver: &Driver, era: i64, time: i64) -> Result<Option<Note>, Error> {
         let page = Page { rows: NOTES_READ, ..Page::new(Table::Results, self.addresses(era)) };
         let rows = driver.submit(Op::Read(page), IfLate::Drop).await?.1.into_rows()?;
         let notes = rows.into_iter().filter_map(|(_, row)| match row {
             Row::Settled(row) => Some(row),
             Row::Claim(_) | Row::Kept(_) => None,
         });
-        notes.max_by_key(|row| row.at).map(|row| record::read(&row.record)).transpose()
+        notes
+            .min_by_key(|row| (row.at > time, row.at.abs_diff(time)))
+            .map(|row| record::read(&row.record))
+            .transpose()
     }
 }
 
