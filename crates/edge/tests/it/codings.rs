@@ -99,7 +99,7 @@ async fn a_long_retry_may_differ_in_its_compression() {
 
 #[tokio::test]
 async fn a_grpc_retry_may_differ_in_its_compression() {
-    let site = paying_site("").await;
+    let site = paying_site("backend_is_direct = true").await;
     let call = |coding, flags: u8, message: &[u8]| {
         let body = [&[flags][..], &(message.len() as u32).to_be_bytes(), message].concat();
         with(payment(), &[("content-type", "application/grpc"), ("grpc-encoding", coding)])
