@@ -105,7 +105,7 @@ fn statuses(text: &str) -> Result<Statuses, &'static str> {
 
 pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
     if args.reload {
-        let reloaded = args.load().and_then(|config| crate::reload::run(&config));
+        let reloaded = args.load().and_then(|config| crate::reload::run(&config, args.launch()?));
         if reloaded.is_err() {
             process::runtime()?.block_on(args.alarm()?.raise());
         }
@@ -131,7 +131,7 @@ pub(crate) fn run(args: Args) -> anyhow::Result<ExitCode> {
 async fn serve(args: &Args, config: Config) -> anyhow::Result<ExitCode> {
     let mut stop = StopSignals::listen()?;
     let mut hangup = signal(SignalKind::hangup())?;
-    let own_launch = crate::reload::launch().ok();
+    let own_launch = args.launch().ok();
     let edge = if args.take_over {
         tokio::select! {
             edge = Edge::take_over(config, allocator::prepare_worker) => edge?,
@@ -189,6 +189,11 @@ fn reload(args: &Args, edge: &Edge) -> Result<bool, String> {
 }
 
 impl Args {
+    fn launch(&self) -> std::io::Result<Vec<u8>> {
+        let files = [&self.config, &self.cert, &self.key, &self.directory];
+        crate::reload::launch(files.into_iter().filter_map(Option::as_deref))
+    }
+
     fn alarm(&self) -> anyhow::Result<Alarm> {
         match &self.config {
             Some(path) => Ok(Alarm::of_file(path)?),

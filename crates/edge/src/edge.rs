@@ -153,7 +153,7 @@ impl Edge {
             None => (builder.bind(config.listen), None, None),
             Some(Offered { ports, admin, snapshot, mut arrival }) => {
                 let cached_responses = parts.cache.read_snapshot(snapshot, &config, asked_at).await;
-                arrival.prove(&parts).await.map_err(refused)?;
+                arrival.prove(&parts, &config).await.map_err(refused)?;
                 tracing::info!(cached_responses, "taking over");
                 (builder.inherit(ports), admin, Some(arrival))
             }
@@ -208,7 +208,7 @@ impl Edge {
 
     /// Finds what would keep an edge from starting, as far as that needs no connection. It changes nothing.
     pub fn check(config: &Config) -> Result<(), StartError> {
-        config.clone().placed()?;
+        config.clone().placed()?.check_dates(&[])?;
         // An edge starts without it, or one slip in that list would stop the whole fleet's payments at their next restart.
         if let Some(Source::File(path)) = &config.purge_list {
             let unusable = |cause| ConfigError(format!("`purge_list`: {}: {cause}", path.display()));
@@ -262,6 +262,7 @@ impl Edge {
         let mut current = self.running.config.lock();
         let config =
             &config.clone().placed_since(&self.started_with).inspect_err(|_| self.note_failed_reload())?;
+        config.check_dates(&current.lapsed_chains()).inspect_err(|_| self.note_failed_reload())?;
         let pending = self.started_with.needing_restart(config);
         if !pending.is_empty() {
             return Ok(pending);

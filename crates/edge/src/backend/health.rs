@@ -233,6 +233,14 @@ impl Backend {
         Some(self.ask(connection).await.0)
     }
 
+    /// Whether it passes its health check. With none it need only take a connection, since some servers drop `OPTIONS`.
+    pub(super) async fn is_reached(&self) -> bool {
+        if self.config().settings.has_health_check() {
+            return self.liveness() == Health::Up;
+        }
+        matches!(timeout(PROBE_TIMEOUT, self.dialer.dial(Purpose::default())).await, Ok(Ok(_)))
+    }
+
     /// What a new edge knows it by.
     pub(super) fn name_in(&self, pool: &str) -> String {
         format!("{pool} {}", self.name)

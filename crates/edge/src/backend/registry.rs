@@ -89,6 +89,19 @@ impl Backends {
         join_all(rosters.iter().map(|roster| roster.survey(failing, &rosters))).await;
     }
 
+    /// The names of the pools that have a backend in reach now, among those that are `wanted`.
+    pub(crate) async fn reached(&self, wanted: impl Fn(&String) -> bool) -> Vec<String> {
+        let mut rosters = self.rosters();
+        rosters.retain(|roster| wanted(&roster.name));
+        let found = join_all(rosters.iter().map(|roster| roster.is_reached())).await;
+        rosters
+            .iter()
+            .zip(found)
+            .filter(|(_, is_reached)| *is_reached)
+            .map(|(it, _)| it.name.clone())
+            .collect()
+    }
+
     /// Ends a drain. It waits until every backend has read the bodies that it has answered.
     pub(crate) async fn close(&self) {
         for member in self.rosters().iter().flat_map(|roster| [roster.members(), roster.leavers()].concat()) {

@@ -9,6 +9,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::timeout;
@@ -145,6 +147,13 @@ impl Roster {
             }
         }
         Backend::survey(&backends).await;
+    }
+
+    /// Whether any of its backends is reached now.
+    pub(crate) async fn is_reached(&self) -> bool {
+        let members = self.members();
+        let tries: FuturesUnordered<_> = members.iter().map(|member| member.backend.is_reached()).collect();
+        tries.any(std::future::ready).await
     }
 
     /// Moves newcomers and leavers on.

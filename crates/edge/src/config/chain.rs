@@ -1,10 +1,12 @@
-//! Finds damage in a chain of certificates. TLS reads only the first, and would send the others as they are.
+//! Finds damage and wrong dates in a chain of certificates. TLS would send it as it is.
+
+use std::time::SystemTime;
 
 use rustls::pki_types::CertificateDer;
-use x509_cert::Certificate;
 use x509_cert::der::{AnyRef, Decode, Encode, Reader, SliceReader};
 use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectKeyIdentifier};
 use x509_cert::spki::AlgorithmIdentifierOwned;
+use x509_cert::{Certificate, TbsCertificate};
 
 pub(super) fn system_roots() -> Vec<Certificate> {
     let roots = rustls_native_certs::load_native_certs().certs;
@@ -21,6 +23,35 @@ pub(super) fn is_damaged(certificates: &[CertificateDer<'_>], roots: &[Certifica
         let checks: Vec<_> = own.iter().chain(roots).filter_map(|issuer| is_signed_by(der, issuer)).collect();
         AnyRef::from_der(der).is_err() || checks.contains(&false) && !checks.contains(&true)
     })
+}
+
+/// Says which certificate is not valid `now`, among those that a client needs to get from the first to a root.
+pub(super) fn lapse<'a>(
+    chain: &[CertificateDer<'_>],
+    now: SystemTime,
+    roots: impl Fn() -> &'a [Certificate],
+) -> Option<String> {
+    let parse = |der: &CertificateDer<'_>| Some(Certificate::from_der(der).ok()?.tbs_certificate);
+    let is_valid = |it: &TbsCertificate| {
+        (it.validity.not_before.to_system_time()..=it.validity.not_after.to_system_time()).contains(&now)
+    };
+    let first = parse(chain.first()?)?;
+    // A client goes by its own copy of a root.
+    let mut issuers: Vec<_> =
+        chain[1..].iter().filter_map(parse).filter(|it| it.subject != it.issuer).collect();
+    issuers.sort_by_key(|it| !is_valid(it));
+    let mut needed = first.clone();
+    while is_valid(&needed) {
+        needed = issuers.remove(issuers.iter().position(|it| it.subject == needed.issuer)?);
+        // An older root's signature on a root, which only old clients need.
+        if !is_valid(&needed) && roots().iter().any(|root| root.tbs_certificate.subject == needed.subject) {
+            return None;
+        }
+    }
+    Some(format!(
+        "in the chain of `{}`, the certificate `{}` is valid only from {} until {}",
+        first.subject, needed.subject, needed.validity.not_before, needed.validity.not_after
+    ))
 }
 
 /// `None` if it does not name the key of `issuer` (RFC 5280 section 4.2.1.1), or if that is of a kind not known here.

@@ -1,5 +1,7 @@
 //! Reads the certificates and secrets that the settings name, and reads the certificates again when their files change.
 
+use std::cell::LazyCell;
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,10 +9,8 @@ use std::time::SystemTime;
 
 use larkwire_runtime::tls::{ClientTls, Secret, ServerTls};
 use ring::digest::{Context, SHA256};
-use rustls::pki_types::CertificateDer;
 use rustls::sign::CertifiedKey;
 use toml::Spanned;
-use x509_cert::der::Decode;
 
 use super::check::Source;
 use super::{Config, ConfigError, File, PoolSettings};
@@ -127,8 +127,6 @@ impl Config {
     }
 
     /// The same settings, with the certificates that their files hold now. It blocks.
-    ///
-    /// Nobody watches a renewal, so it also fails for a new certificate that is not valid at this time.
     pub(crate) fn renewed(&self) -> Result<Self, ConfigError> {
         let source = self.source.as_source();
         let mut renewed = self.clone();
@@ -145,25 +143,34 @@ impl Config {
                 pool.tls = Some(tls);
             }
         }
-        let known = self.leaves();
-        for leaf in renewed.leaves().iter().filter(|leaf| !known.contains(leaf)) {
-            check_dates(leaf).map_err(|cause| source.error(None, cause))?;
-        }
+        renewed.check_dates(&self.lapsed_chains())?;
         Ok(renewed)
     }
 
-    fn leaves(&self) -> Vec<&CertificateDer<'static>> {
-        let identities = self.pools.values().filter_map(|pool| pool.identity.as_ref()?.cert.first());
-        self.tls.leaves().chain(identities).collect()
+    /// Fails for a chain that is out of date, unless it is among the [lapsed ones](Self::lapsed_chains) `in_service`.
+    ///
+    /// Keeping those does no new harm, and must not hold up another change, such as the removal of a key.
+    pub(crate) fn check_dates(&self, in_service: &[Vec<u8>]) -> Result<(), ConfigError> {
+        match self.lapses().find(|(hash, _)| !in_service.contains(hash)) {
+            Some((_, cause)) => Err(self.source.as_source().error(None, cause)),
+            None => Ok(()),
+        }
     }
-}
 
-fn check_dates(der: &[u8]) -> Result<(), String> {
-    let Ok(certificate) = x509_cert::Certificate::from_der(der) else { return Ok(()) };
-    let (from, until) =
-        (certificate.tbs_certificate.validity.not_before, certificate.tbs_certificate.validity.not_after);
-    if (from.to_system_time()..=until.to_system_time()).contains(&SystemTime::now()) {
-        return Ok(());
+    /// The hash of each chain that is out of date.
+    pub(crate) fn lapsed_chains(&self) -> Vec<Vec<u8>> {
+        let hashes: BTreeSet<_> = self.lapses().map(|(hash, _)| hash).collect();
+        hashes.into_iter().collect()
     }
-    Err(format!("a new certificate is valid only from {from} until {until}"))
+
+    fn lapses(&self) -> impl Iterator<Item = (Vec<u8>, String)> {
+        let identities = self.pools.values().filter_map(|pool| Some(&pool.identity.as_ref()?.cert[..]));
+        let roots = LazyCell::new(super::chain::system_roots);
+        self.tls.chains().chain(identities).filter_map(move |chain| {
+            let cause = super::chain::lapse(chain, SystemTime::now(), || &roots)?;
+            let mut hash = Context::new(&SHA256);
+            chain.iter().for_each(|der| hash.update(der));
+            Some((hash.finish().as_ref().to_vec(), cause))
+        })
+    }
 }

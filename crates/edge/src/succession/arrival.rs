@@ -13,6 +13,7 @@ use super::link::{Door, Link, unexpected};
 use super::machine::{Action, Event, Machine, Signal};
 use super::message::{Hello, Note, Pulse, Service, VERSION};
 use crate::cache::Bars;
+use crate::config::Config;
 use crate::listed_name::ListedName;
 use crate::parts::Parts;
 
@@ -22,6 +23,8 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(45);
 const VACANCY_LIMIT: Duration = Duration::from_secs(3);
 /// How long the ledger and the pools have to become as usable as they are for the old edge.
 const PROOF_LIMIT: Duration = Duration::from_secs(15);
+/// Between two looks at that, each of which may dial backends.
+const PROOF_GAP: Duration = Duration::from_millis(100);
 
 /// All that an old edge has offered. Dropping it declines.
 pub(crate) struct Offered {
@@ -95,16 +98,17 @@ impl Arrival {
     }
 
     /// Waits until this edge can do all that the old one can.
-    pub(crate) async fn prove(&mut self, parts: &Parts) -> io::Result<()> {
+    pub(crate) async fn prove(&mut self, parts: &Parts, config: &Config) -> io::Result<()> {
         let ledger = &parts.payments.ledger;
         if let Some(service) = &mut self.service {
+            config.check_dates(&service.lapsed_chains).map_err(io::Error::other)?;
             parts.backends.survey(&service.failing_backends).await;
             let limit = Instant::now() + PROOF_LIMIT;
-            while let Some(lack) = lack(service, parts)? {
+            while let Some(lack) = lack(service, parts).await? {
                 if Instant::now() >= limit {
                     return Err(io::Error::other(lack));
                 }
-                match timeout(Duration::from_millis(20), self.old.link.receive()).await {
+                match timeout(PROOF_GAP, self.old.link.receive()).await {
                     Ok(Ok(Note::Pulse(pulse))) => service.pulse = pulse,
                     Ok(note) => return Err(unexpected(note?)),
                     Err(_) => {}
@@ -175,7 +179,7 @@ pub(super) fn pulse(parts: &Parts) -> Pulse {
 }
 
 /// What this edge cannot do yet. It is an error if that cannot change.
-fn lack(old: &Service, parts: &Parts) -> io::Result<Option<String>> {
+async fn lack(old: &mut Service, parts: &Parts) -> io::Result<Option<String>> {
     let ledger = &parts.payments.ledger;
     let ours = ledger.shards_available();
     let mut lack = None;
@@ -208,7 +212,13 @@ fn lack(old: &Service, parts: &Parts) -> io::Result<Option<String>> {
     }
     let pools = parts.backends.rosters();
     let empty = pools.iter().find(|pool| pool.members().is_empty() && old.staffed_pools.contains(&pool.name));
-    Ok(empty.map(|pool| format!("it has backends in the pool `{}`, and this edge finds none", pool.name)))
+    if let Some(pool) = empty {
+        return Ok(Some(format!("it has backends in the pool `{}`, and this edge finds none", pool.name)));
+    }
+    let reached = parts.backends.reached(|name| old.reached_pools.contains(name)).await;
+    old.reached_pools.retain(|name| !reached.contains(name) && pools.iter().any(|pool| pool.name == *name));
+    let unreached = old.reached_pools.first();
+    Ok(unreached.map(|name| format!("it reaches a backend of the pool `{name}`, and this edge reaches none")))
 }
 
 /// Has the edge at `port` reload, if it had this `launch`. Says whether it then runs as a new one would.

@@ -321,9 +321,16 @@ impl Succession {
         if !self.machine.has_yielded() {
             let pools = parts.backends.rosters();
             let staffed = pools.iter().filter(|pool| !pool.members().is_empty());
+            let lapsed_chains = self.edge.config.lock().clone().lapsed_chains();
+            let (testimony, reached_pools) = tokio::join!(
+                parts.payments.ledger.testimony(CALL_LIMIT * 2 / 3),
+                parts.backends.reached(|_| true)
+            );
             service = Some(Service {
+                reached_pools,
+                lapsed_chains,
                 staffed_pools: staffed.map(|pool| pool.name.clone()).collect(),
-                testimony: parts.payments.ledger.testimony(CALL_LIMIT * 2 / 3).await,
+                testimony,
                 pulse: pulse(parts),
                 is_unnamed: parts.payments.ledger.is_unnamed(),
                 listed_names: parts.directory.found_names(),
@@ -347,7 +354,7 @@ impl Succession {
             ledger: parts.payments.ledger.identity(),
             service,
         };
-        new.link.send(&Note::Offer(offer), None).await?;
+        new.link.send(&Note::Offer(offer.into()), None).await?;
         let mut sockets = vec![door.as_fd(), their_snapshot.as_fd()];
         sockets.extend(ports.udp.iter().map(AsFd::as_fd));
         sockets.extend(ports.tcp.iter().map(AsFd::as_fd));

@@ -24,7 +24,7 @@ pub(crate) enum Note {
     #[prost(message, tag = "1")]
     Hello(Hello),
     #[prost(message, tag = "2")]
-    Offer(Offer),
+    Offer(Box<Offer>),
     /// The old edge goes on, for this reason.
     #[prost(string, tag = "3")]
     Refused(String),
@@ -98,6 +98,12 @@ pub(crate) struct Service {
     /// What each `jwks` URL has given, by its ID.
     #[prost(btree_map = "string, bytes", tag = "9")]
     pub(crate) key_sets: BTreeMap<String, Bytes>,
+    /// The names of its pools that have a backend in reach.
+    #[prost(string, repeated, tag = "20")]
+    pub(crate) reached_pools: Vec<String>,
+    /// The hashes of its chains of certificates that are out of date.
+    #[prost(bytes, repeated, tag = "21")]
+    pub(crate) lapsed_chains: Vec<Vec<u8>>,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use larkwire::tls::ClientTls;
-use larkwire_edge::Config;
+use larkwire_edge::{Config, Edge};
 use rustls::HandshakeKind;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -90,7 +90,7 @@ async fn a_swapped_link_renews_the_files_that_the_last_reload_named_and_tickets_
     let mut backend = Mock::start();
     backend.always("fine");
     let settings = format!("secret_file = 'secret'\n{}", one_route(&[&backend.url], ""));
-    let edge = larkwire_edge::Edge::start(config(own.path(), &settings)).await.unwrap();
+    let edge = Edge::start(config(own.path(), &settings)).await.unwrap();
     let linked =
         PREAMBLE.replace("'cert.pem", "'tls/cert.pem").replace("'key.pem", "'tls/key.pem") + &settings;
     let phone = connect(edge.local_addr(), own.path()).await.unwrap();
@@ -197,4 +197,74 @@ fn the_settings_in_the_example_for_kubernetes_are_valid() {
         fs::copy(folder.path().join(from), folder.path().join(to)).unwrap();
     }
     Config::parse(&format!("ledger = 'ledger.db'\n{settings}"), folder.path()).unwrap();
+}
+
+const VALID: [i32; 2] = [2001, 2201];
+const EXPIRED: [i32; 2] = [2001, 2002];
+
+/// Writes a chain with these years: the first certificate's, and then one for each issue of its intermediate.
+fn write_chain(folder: &Path, name: &str, first: [i32; 2], intermediates: &[[i32; 2]]) {
+    let params = |name: &str, years: [i32; 2]| {
+        let mut params = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+        params.distinguished_name.push(rcgen::DnType::CommonName, name);
+        [params.not_before, params.not_after] = years.map(|year| rcgen::date_time_ymd(year, 1, 1));
+        params
+    };
+    let [key, middle_key, root_key] = [(); 3].map(|()| rcgen::KeyPair::generate().unwrap());
+    let root = rcgen::Issuer::new(params("root", VALID), &root_key);
+    let middle = rcgen::Issuer::new(params("middle", VALID), &middle_key);
+    let mut chain = params(&format!("{name}.test"), first).signed_by(&key, &middle).unwrap().pem();
+    for &years in intermediates {
+        chain += &params("middle", years).signed_by(&middle_key, &root).unwrap().pem();
+    }
+    fs::write(folder.join(format!("{name}.key")), key.serialize_pem()).unwrap();
+    fs::write(folder.join(format!("{name}.pem")), chain).unwrap();
+}
+
+fn with_a_second_certificate(backend: &Mock) -> String {
+    format!("[[certificate]]\ncert = 'shop.pem'\nkey = 'shop.key'\n{}", one_route(&[&backend.url], ""))
+}
+
+async fn take_over(site: &Site, settings: &str) -> Result<Edge, larkwire_edge::StartError> {
+    let text = PREAMBLE.replace("127.0.0.1:0", &site.edge.local_addr().to_string()) + settings;
+    Edge::take_over(Config::parse(&text, site.folder.path()).unwrap(), || ()).await
+}
+
+#[tokio::test]
+async fn no_kind_of_change_takes_a_chain_that_is_out_of_date() {
+    for (first, intermediate) in [(VALID, EXPIRED), (EXPIRED, VALID), (VALID, [2200, 2201])] {
+        let (own, backend) = (folder(), Mock::start());
+        let settings = with_a_second_certificate(&backend);
+        write_chain(own.path(), "shop", VALID, &[VALID]);
+        let site = Site::start_in(own, &settings).await;
+        write_chain(site.folder.path(), "shop", first, &[intermediate]);
+        site.metric("larkwire_reload_failed 1").await;
+        let changed = config(site.folder.path(), &settings);
+        for error in [
+            Edge::check(&changed).unwrap_err().to_string(),
+            site.edge.reload(&changed).unwrap_err().to_string(),
+            format!("{:?}", take_over(&site, &settings).await.err().unwrap()),
+        ] {
+            assert!(error.contains("shop.test") && error.contains("valid only from"), "{error}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_chain_that_has_expired_in_service_stops_no_start_and_no_other_change() {
+    let (own, backend) = (folder(), Mock::start());
+    let settings = with_a_second_certificate(&backend);
+    write_chain(own.path(), "shop", EXPIRED, &[VALID]);
+    let site = Site::start_in(own, &settings).await;
+    site.edge.reload(&config(site.folder.path(), &settings)).unwrap();
+    write_certificate(site.folder.path());
+    until_it_shows(&site, site.folder.path()).await;
+    take_over(&site, &settings).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_expired_intermediate_does_not_count_beside_its_successor() {
+    let (own, backend) = (folder(), Mock::start());
+    write_chain(own.path(), "shop", VALID, &[EXPIRED, VALID]);
+    Edge::check(&config(own.path(), &with_a_second_certificate(&backend))).unwrap();
 }

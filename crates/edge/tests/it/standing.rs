@@ -338,3 +338,77 @@ async fn a_removed_pools_open_requests_are_counted_until_they_end() {
     assert_eq!(download.into_body().bytes(2).await.unwrap(), "ok");
     eventually("its end", async || !site.admin("/metrics").await.contains(&series("open"))).await;
 }
+
+/// Answers one request on each connection, with what `answer` makes of its head. `None` closes the connection.
+fn serve(
+    listener: TcpListener,
+    answer: impl Fn(&str) -> Option<(u16, &'static str)> + Copy + Send + 'static,
+) {
+    tokio::spawn(async move {
+        while let Ok((mut tcp, _)) = listener.accept().await {
+            tokio::spawn(async move {
+                let mut head = String::new();
+                while !head.ends_with("\r\n\r\n") {
+                    head.push(tcp.read_u8().await.ok()?.into());
+                }
+                let (status, body) = answer(&head)?;
+                let length = body.len();
+                let text = format!(
+                    "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}"
+                );
+                tcp.write_all(text.as_bytes()).await.ok()
+            });
+        }
+    });
+}
+
+/// A port that refuses connections until it listens.
+fn vacant() -> (tokio::net::TcpSocket, String) {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    (socket, url)
+}
+
+const STICKY: &str = "pool.sticky = true\npool.sticky_by = 'x-device'";
+
+#[tokio::test]
+async fn a_sticky_client_stays_with_a_backend_that_closes_a_kept_connection() {
+    let (mut one, mut other) = (Mock::start(), Mock::start());
+    let site = Site::start(&one_route(&[&one.url, &other.url], STICKY)).await;
+    let first = site.send(get("/"));
+    let (exchange, is_at_one) =
+        tokio::select! { it = one.next() => (it, true), it = other.next() => (it, false) };
+    let (mut home, mut away) = if is_at_one { (one, other) } else { (other, one) };
+    away.always("away");
+    exchange.ok("home").await;
+    first.await.unwrap();
+    let second = site.send(get("/"));
+    drop(home.next().await);
+    home.always("home");
+    assert_eq!(second.await.unwrap().body, "home");
+}
+
+#[tokio::test]
+async fn a_take_over_needs_only_the_pools_that_the_old_edge_reaches() {
+    let play = async |is_old_backend_up: bool, rules: &str| {
+        let [(old_backend, old_url), (_nothing, wrong_url)] = [vacant(), vacant()];
+        if is_old_backend_up {
+            serve(old_backend.listen(128).unwrap(), |_| Some((200, "")));
+        }
+        let site = Site::start(&one_route(&[&old_url], rules)).await;
+        assert_eq!(site.ask(get("/")).await.status == 200, is_old_backend_up);
+        let address = site.edge.local_addr().to_string();
+        let text = PREAMBLE.replace("127.0.0.1:0", &address) + &one_route(&[&wrong_url], rules);
+        let heir = Edge::take_over(Config::parse(&text, site.folder.path()).unwrap(), || ()).await;
+        if is_old_backend_up {
+            let error = format!("{:?}", heir.err().expect("it took over"));
+            assert!(error.contains("pool `main`"), "{error}");
+            assert_eq!(site.ask(get("/")).await.status, 200);
+        } else {
+            heir.unwrap();
+        }
+    };
+    let checked = "pool.health_path = '/health'";
+    tokio::join!(play(true, ""), play(true, checked), play(false, ""), play(false, checked));
+}

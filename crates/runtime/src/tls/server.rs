@@ -109,6 +109,12 @@ impl ServerTls {
         self.certificates.iter().flat_map(Certificates::chains).flat_map(|chain| &chain.cert)
     }
 
+    /// The same, chain by chain.
+    #[doc(hidden)]
+    pub fn chains(&self) -> impl Iterator<Item = &[CertificateDer<'static>]> {
+        self.certificates.iter().flat_map(Certificates::chains).map(|chain| &chain.cert[..])
+    }
+
     /// The first certificate of each of those chains.
     pub fn leaves(&self) -> impl Iterator<Item = &CertificateDer<'static>> {
         self.certificates.iter().flat_map(Certificates::chains).filter_map(|chain| chain.cert.first())

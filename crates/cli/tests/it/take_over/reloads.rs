@@ -78,7 +78,7 @@ async fn a_certificate_with_a_new_key_changes_in_place() {
 
 #[tokio::test]
 async fn a_variable_that_the_edge_reads_is_one_of_its_settings() {
-    for name in ["PGPASSWORD", "SSL_CERT_FILE", "MIMALLOC_ALLOW_THP"] {
+    for name in ["PGPASSWORD", "SSL_CERT_FILE", "MIMALLOC_ALLOW_THP", "OTEL_SERVICE_NAME"] {
         let (site, mut edge) = settled().await;
         assert_eq!(reload(site.command("edge", "").env("MAINPID", "1")).await.unwrap().0, "reloaded\n");
         let (said, _tether) = reload(site.command("edge", "").env(name, "0")).await.unwrap();
@@ -138,4 +138,47 @@ async fn a_new_edge_that_cannot_match_the_old_one_goes_on_when_that_dies() {
     });
     let _second = second.unwrap();
     fetch(&site.connect().await, request(Method::GET, "/")).await;
+}
+
+#[tokio::test]
+async fn a_relative_path_names_the_file_in_the_folder_of_the_reload() {
+    let (site, _first) = settled().await;
+    let files = ["cert = '../cert.pem'", "key = '../key.pem'", "ledger = '../ledger.db'"].join("\n");
+    site.command("release", &files);
+    let in_release = |name: &str| {
+        let folder = site.stage.file(name);
+        fs::create_dir_all(&folder).unwrap();
+        fs::copy(site.stage.file("release.toml"), folder.join("edge.toml")).unwrap();
+        let mut command = site.stage.command(["edge", "--config", "edge.toml"]);
+        command.current_dir(folder).env_remove("LARKWIRE_LEDGER");
+        command
+    };
+    let elsewhere = reload(site.command("edge", "").current_dir("/")).await.unwrap();
+    assert_eq!(elsewhere.0, "reloaded\n", "a whole path is the same in any folder");
+    let _second = site.stage.serve("second", in_release("1").arg("--take-over")).await.unwrap();
+    assert_eq!(reload(&mut in_release("1")).await.unwrap().0, "reloaded\n");
+    let (said, _tether) = reload(&mut in_release("2")).await.unwrap();
+    assert!(said.contains("has taken over"), "{said}");
+}
+
+/// Only the unit has the variables of `edge.env`, so no check outside it can judge the settings.
+#[tokio::test]
+async fn the_package_leaves_the_check_of_the_settings_to_the_units_reload() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().to_str().unwrap();
+    for (name, script) in
+        [("larkwire", "exit 1"), ("systemctl", "echo 7"), ("deb-systemd-invoke", "echo \"$@\"")]
+    {
+        fs::write(folder.path().join(name), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fs::set_permissions(folder.path().join(name), fs::Permissions::from_mode(0o755)).unwrap();
+    }
+    let script = include_str!("../../../../../deploy/debian/postinst")
+        .replace("/etc/larkwire", path)
+        .replace("/run/systemd/system", path);
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", &script, "postinst", "configure", "0.6.0"]).env("PATH", path);
+    let said = String::from_utf8(command.output().await.unwrap().stdout).unwrap();
+    assert!(said.contains("reload larkwire-edge.service"), "{said}");
 }
