@@ -124,7 +124,7 @@ impl Attempt {
             self.sent = Some(now);
             let backend = self.slot.backend();
             head.note_backend(&backend.name);
-            backend.note_host(head, false);
+            backend.note_host(head, None);
             started = connection.start(cx, head, upload.next(), self.terms.expect);
         }
         let ended = match started {
@@ -169,7 +169,7 @@ impl Attempt {
     /// Notes what a request that was sent, and got this `status`, says of its backend and its connection.
     fn learn(&mut self, order: &Order<'_>, status: Option<StatusCode>) {
         let backend = self.slot.backend();
-        backend.note_host(order.head, status.is_some());
+        backend.note_host(order.head, status);
         // The backend may yet come to the body that it had no use for, and end the connection over it.
         if order.delivery == Delivery::Keyed && status.is_some_and(|status| !status.is_success()) {
             self.slot.retire(self.connection());

@@ -12,20 +12,21 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use futures_util::future::join_all;
-use http::Method;
 use http::uri::Authority;
+use http::{Method, StatusCode};
 use larkwire_runtime::Body;
 use larkwire_server::Protocol;
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::affinity::Point;
 use super::closing::Closing;
+use super::complaints::Complaints;
 use super::condition::{Condition, Echo, Event, Health};
 use super::connection::{Connection, Dialer, Unprocessed};
 use super::expect::{Expect, Habit};
 use super::http2::Purpose;
 use super::probe::Probing;
+use super::probe_host::{Evidence, ProbeHost};
 use super::transport::SendError;
 use super::{descriptors, grpc_health};
 use crate::config::{PoolConfig, RouteSettings};
@@ -50,9 +51,8 @@ pub(crate) struct Backend {
     pub(super) meter: Arc<BackendMeter>,
     /// Only [`Self::note`] writes it.
     condition: AtomicU8,
-    /// The host of a request that it has answered, or else of one that was meant for it.
-    served_host: Mutex<Option<Authority>>,
-    has_served: AtomicBool,
+    pub(super) probe_host: ProbeHost,
+    pub(super) complaints: Complaints,
     /// Which requests may take the one trial that an ejected backend is due.
     trial: AtomicU8,
     suspect: AtomicBool,
@@ -73,14 +73,18 @@ impl Backend {
         closing: Closing,
         earlier: Option<&Self>,
     ) -> Self {
+        let probe_host = ProbeHost::default();
+        if let Some((evidence, host)) = earlier.map(|earlier| earlier.probe_host.loan()) {
+            probe_host.offer(host.as_ref(), evidence);
+        }
         Self {
             name: dialer.endpoint.url(),
             point: Point::of(dialer.endpoint.url().as_bytes()),
             dialer: Arc::new(dialer),
             config: config.into(),
             condition: AtomicU8::new(earlier.map(|it| it.condition().for_twin()).unwrap_or_default().into()),
-            served_host: earlier.and_then(|earlier| earlier.served_host.lock().clone()).into(),
-            has_served: false.into(),
+            probe_host,
+            complaints: Complaints::default(),
             suspect: AtomicBool::new(false),
             habit: Habit::default(),
             lent: descriptors::Lent::default(),
@@ -145,22 +149,9 @@ impl Backend {
         }
     }
 
-    /// Notes a host to name in probes, since a server may drop requests for any that is not its own.
-    pub(super) fn note_host(&self, head: &Head, was_served: bool) {
-        if !self.has_served.load(Relaxed) {
-            *self.served_host.lock() = head.uri.authority().cloned();
-            self.has_served.fetch_or(was_served, Relaxed);
-        }
-    }
-
-    /// A newcomer gets no request to learn a host from, so it takes one that any of its `peers` has served.
-    pub(super) fn borrow_host<'a>(&self, mut peers: impl Iterator<Item = &'a Self>) {
-        if !self.has_served.load(Relaxed)
-            && let Some(peer) = peers.find(|peer| peer.has_served.load(Relaxed))
-        {
-            let host = peer.served_host.lock().clone();
-            *self.served_host.lock() = host;
-        }
+    /// Notes the host of a request that was meant for it, and that got this `status`.
+    pub(super) fn note_host(&self, head: &Head, status: Option<StatusCode>) {
+        self.probe_host.offer(head.uri.authority(), Evidence::of(status));
     }
 
     /// Lets one safe request through to an ejected backend.
@@ -220,6 +211,9 @@ impl Backend {
         match self.dialer.dial(Purpose::default()).await {
             Ok(connection) => {
                 let (echo, cause) = self.ask(connection).await;
+                if echo == Echo::Bad {
+                    self.probe_host.doubt();
+                }
                 self.note(Event::Probed(echo), &cause);
             }
             Err(error) if descriptors::is_shortage(&error) => {}
@@ -258,7 +252,7 @@ impl Backend {
 
     pub(super) fn failure(&self) -> Option<FailedProbe> {
         (self.liveness() == Health::Failing).then(|| FailedProbe {
-            host: self.served_host.lock().as_ref().map(Authority::to_string).unwrap_or_default(),
+            host: self.probe_host.get().as_ref().map(Authority::to_string).unwrap_or_default(),
             is_mute: self.condition().is_mute,
             service: self.service(),
             spared_pools: Vec::new(),
@@ -267,7 +261,7 @@ impl Backend {
 
     /// Takes on the old edge's verdict, until it passes a probe.
     pub(super) fn inherit_failure(&self, failure: &FailedProbe) {
-        *self.served_host.lock() = failure.host.parse().ok();
+        self.probe_host.offer(failure.host.parse().ok().as_ref(), Evidence::Asked);
         self.note(
             Event::Inherited { is_mute: failure.is_mute },
             &"the edge before this one had taken it out",
@@ -307,7 +301,7 @@ impl Backend {
 
     /// It has the forwarding headers of any request, since a backend may turn away whatever lacks them.
     pub(super) fn probe_head(&self, method: Method, path: Option<&str>) -> Head {
-        let served = self.served_host.lock().clone().filter(|_| path.is_none());
+        let served = self.probe_host.get().filter(|_| path.is_none());
         let config = self.config();
         let named = match (&config.settings.host, &config.settings.server_name) {
             (Some(host), _) => host.as_str(),

@@ -13,6 +13,8 @@ const KEPT_REQUESTS: f64 = 20.0;
 const LEAST_REQUESTS: f64 = 3.0;
 /// Waits are compared by their geometric mean within these bounds, so that long polls do not decide it.
 const WAIT_MS: (f64, f64) = (10.0, 2000.0);
+/// A backend is not slower than its peer by less than this.
+pub(super) const SLOW_MARGIN: Duration = Duration::from_millis(50);
 /// Waits are also counted by octave within those bounds.
 const OCTAVES: usize = 8;
 /// Those counts span about this many looks, however busy a backend is.
@@ -137,9 +139,9 @@ impl Sample {
             && self.error_rate() - peer.error_rate() > SURE_ERRORS * (variance(self) + variance(peer)).sqrt()
     }
 
-    /// Three times as slow as the peer and 50 ms more.
+    /// Three times as slow as the peer and [`SLOW_MARGIN`] more.
     fn is_slower_than(&self, peer: &Self) -> bool {
-        self.mean_log().exp() > 3.0 * peer.mean_log().exp() + 50.0 / WAIT_MS.0
+        self.mean_log().exp() > 3.0 * peer.mean_log().exp() + SLOW_MARGIN.as_millis() as f64 / WAIT_MS.0
     }
 
     fn is_surely_slower_than(&self, peer: &Self) -> bool {

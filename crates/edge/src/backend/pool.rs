@@ -196,10 +196,11 @@ impl Pool {
             }
             upstream.has_place(limits, can_wait, streamer).then_some(()).ok_or(Refusal::BACKEND_BUSY)
         };
+        let client = lineup.client(head);
         let admit = |upstream: &Arc<Upstream>| {
             check(upstream)?;
             let tally = if is_crowded(upstream) { usage.tally(head) } else { None };
-            Ok(upstream.admit(now, usage, streamer, class).with_tally(tally))
+            Ok(upstream.admit(now, usage, streamer, class).with_tally(tally).with_client(client))
         };
         let is_usable = |upstream: &Upstream| {
             // A refused connection is harmless, but a paused backend would leave a payment in doubt.
@@ -208,7 +209,6 @@ impl Pool {
                 && !is_among(upstream, &tried.unreachable)
         };
         let has_failed = |upstream: &Upstream| is_among(upstream, &tried.failed);
-        let client = lineup.client(head);
         if self.has_trials.load(Relaxed)
             && let Some(due) = lineup
                 .upstreams()
@@ -225,7 +225,7 @@ impl Pool {
             Some(best) => admit(best),
             None if lineup.upstreams().len() == 0 => Err(Refusal::NO_BACKENDS),
             None => {
-                lineup.upstreams().for_each(|upstream| upstream.backend.note_host(head, false));
+                lineup.upstreams().for_each(|upstream| upstream.backend.note_host(head, None));
                 Err(Refusal::BACKEND_DOWN)
             }
         }

@@ -170,11 +170,9 @@ impl Roster {
             since.elapsed() < COUNTED_AFTER_LEAVING || member.has_requests()
         });
         roll.sources.set_urgent(roll.present.iter().any(|it| it.member.backend.condition().is_gone()));
+        share_probe_hosts(&roll.present);
         if roll.present.iter().all(|it| it.warmth == Warmth::Full) {
             return;
-        }
-        for newcomer in roll.present.iter().filter(|it| it.warmth == Warmth::Unproven) {
-            newcomer.member.backend.borrow_host(roll.present.iter().map(|it| &*it.member.backend));
         }
         let slow_start = *roll.config.settings.slow_start;
         for present in &mut roll.present {
@@ -331,6 +329,18 @@ impl Member {
 impl Idle for Member {
     fn close_idle(&self) {
         self.upstreams.iter().for_each(|upstream| upstream.close_idle());
+    }
+}
+
+/// Offers each backend the host that those which are alive have most surely served.
+fn share_probe_hosts(present: &[Present]) {
+    let backends = || present.iter().map(|it| &it.member.backend);
+    let loans = backends().filter(|it| it.liveness() == Health::Up).map(|it| it.probe_host.loan());
+    let (evidence, host) =
+        loans.filter(|loan| loan.1.is_some()).max_by_key(|loan| loan.0).unwrap_or_default();
+    for backend in backends() {
+        backend.probe_host.age();
+        backend.probe_host.offer(host.as_ref(), evidence);
     }
 }
 

@@ -15,6 +15,7 @@ use http::StatusCode;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
+use super::affinity::Point;
 use super::connection::Connection;
 use super::descriptors::{self, Idle};
 use super::headroom::{Class, Fate, Headroom, Read};
@@ -142,6 +143,8 @@ pub(super) struct Slot {
     streamer: Option<SocketAddr>,
     started: Instant,
     is_trial: bool,
+    /// Present in a sticky pool.
+    client: Option<Point>,
     tally: Option<Tally>,
 }
 
@@ -235,6 +238,7 @@ impl Upstream {
             streamer,
             started: now,
             is_trial: false,
+            client: None,
             tally: None,
         };
         slot.set_waiting(true);
@@ -388,6 +392,11 @@ impl Slot {
         self
     }
 
+    pub(super) fn with_client(mut self, client: Option<Point>) -> Self {
+        self.client = client;
+        self
+    }
+
     pub(super) fn with_tally(mut self, tally: Option<Tally>) -> Self {
         self.tally = tally;
         self
@@ -492,10 +501,10 @@ impl Slot {
         counts.get_or_insert_with(|| self.upstream.backend.meter.counts()).record(status, waited);
         record.heard = true;
         let fate = if matches!(status.as_u16(), 500 | 502..=504) {
-            record.sample.add_error();
+            self.add_to(&mut record.sample, None);
             Fate::Failed
         } else {
-            record.sample.add_wait(waited);
+            self.add_to(&mut record.sample, Some(waited));
             headroom.on_served(self.started);
             Fate::Served(waited)
         };
@@ -508,18 +517,26 @@ impl Slot {
     pub(super) fn overtaken(&self, now: Instant) -> Duration {
         let waited = now - self.started;
         let record = &mut self.upstream.books.lock().record;
-        if self.is_trial {
-            record.sample.add_error()
-        } else {
-            record.sample.add_wait(waited)
-        }
+        self.add_to(&mut record.sample, (!self.is_trial).then_some(waited));
         waited
     }
 
     pub(super) fn failed(&mut self, error: &dyn Display) {
         self.end_read(Fate::Failed);
-        self.upstream.books.lock().record.sample.add_error();
+        self.add_to(&mut self.upstream.books.lock().record.sample, None);
         self.upstream.backend.suspect(error);
+    }
+
+    /// Counts it for or against its backend, as served after this `wait` or else as failed.
+    fn add_to(&self, sample: &mut Sample, wait: Option<Duration>) {
+        // The clients whose errors have ejected a backend may be the only ones left to show that it has recovered.
+        let is_served_trial = self.is_trial && wait.is_some();
+        if is_served_trial || self.client.is_none_or(|client| self.backend().complaints.hears(client, wait)) {
+            match wait {
+                Some(wait) => sample.add_wait(wait),
+                None => sample.add_error(),
+            }
+        }
     }
 
     /// Gives back a connection whose request and response have ended.

@@ -370,7 +370,68 @@ fn vacant() -> (tokio::net::TcpSocket, String) {
     (socket, url)
 }
 
+/// As nginx does with `return 444` in its default server. It finds fault with `/bad` before it looks at the host.
+fn serve_one_host(socket: tokio::net::TcpSocket, name: &'static str) {
+    serve(socket.listen(128).unwrap(), move |head| match head.starts_with("GET /bad ") {
+        true => Some((400, "")),
+        false => head.contains("\r\nhost: api.test\r\n").then_some((200, name)),
+    });
+}
+
+async fn ask_for_host(site: &Site, host: &str, path: &str) {
+    site.send_http1(&format!("GET {path} HTTP/1.1\r\nhost: {host}\r\nconnection: close\r\n\r\n"))
+        .await
+        .unwrap();
+}
+
+async fn until_answered_by(site: &Site, name: &str) {
+    eventually(name, async || site.ask(get("/")).await.body == name).await;
+}
+
+#[tokio::test]
+async fn a_backend_that_starts_late_is_probed_with_a_host_that_its_peer_serves() {
+    let [(early, early_url), (late, late_url)] = [vacant(), vacant()];
+    serve_one_host(early, "early");
+    let site = Site::start(&one_route(&[&early_url, &late_url], "")).await;
+    for _ in 0..2 {
+        assert_eq!(site.ask(get("/")).await.body, "early");
+    }
+    site.backend_is(&late_url, false).await;
+    serve_one_host(late, "late");
+    until_answered_by(&site, "late").await;
+}
+
+#[tokio::test]
+async fn a_strangers_host_keeps_no_backend_out() {
+    for path in ["/", "/bad"] {
+        let [(one, one_url), (other, other_url)] = [vacant(), vacant()];
+        serve_one_host(one, "one");
+        serve_one_host(other, "other");
+        let site = Site::start(&one_route(&[&one_url, &other_url], "")).await;
+        for _ in 0..2 {
+            ask_for_host(&site, "stranger.test", path).await;
+        }
+        // With no host served yet, the stranger's is the only guess.
+        eventually("two failed probes", async || {
+            ask_for_host(&site, "stranger.test", "/").await;
+            let metrics = site.admin("/metrics").await;
+            metrics.lines().filter(|it| it.starts_with("larkwire_backend_up{") && it.ends_with(" 0")).count()
+                == 2
+        })
+        .await;
+        // The first to return takes all requests, so the other has none to learn from.
+        let first = if site.ask(get("/")).await.body == "one" { &one_url } else { &other_url };
+        site.backend_is(first, true).await;
+        until_answered_by(&site, "one").await;
+        until_answered_by(&site, "other").await;
+    }
+}
+
 const STICKY: &str = "pool.sticky = true\npool.sticky_by = 'x-device'";
+
+async fn ask_as(site: &Site, device: usize, path: &str) -> crate::support::Answer {
+    site.ask(request("GET", path, &[("x-device", &device.to_string())], ())).await
+}
 
 #[tokio::test]
 async fn a_sticky_client_stays_with_a_backend_that_closes_a_kept_connection() {
@@ -387,6 +448,47 @@ async fn a_sticky_client_stays_with_a_backend_that_closes_a_kept_connection() {
     drop(home.next().await);
     home.always("home");
     assert_eq!(second.await.unwrap().body, "home");
+}
+
+#[tokio::test]
+async fn a_sticky_pool_ejects_a_backend_for_many_clients_errors_and_not_for_one_clients() {
+    let [(one, one_url), (other, other_url)] = [vacant(), vacant()];
+    for (socket, name) in [(one, "one"), (other, "other")] {
+        serve(socket.listen(128).unwrap(), move |head| {
+            let fails = head.starts_with("GET /bug ") || head.starts_with(&format!("GET /{name} "));
+            Some((if fails { 500 } else { 200 }, name))
+        });
+    }
+    let site = Site::start(&one_route(&[&one_url, &other_url], STICKY)).await;
+    // A busy machine may have a backend ejected for a moment, but errors would keep it out.
+    let both_serve = async || {
+        let mut homes = std::collections::BTreeSet::new();
+        for device in 1..40 {
+            for _ in 0..3 {
+                assert_eq!(ask_as(&site, 0, "/bug").await.status, 500);
+            }
+            homes.insert(ask_as(&site, device, "/").await.body);
+            sleep(Duration::from_millis(5)).await;
+        }
+        homes.len() == 2
+    };
+    let home = ask_as(&site, 0, "/").await.body;
+    both_serve().await;
+    let mut calm_rounds = 0;
+    eventually("a pool that stays whole", async || {
+        let is_calm = both_serve().await && ask_as(&site, 0, "/bug").await.body == home;
+        calm_rounds = if is_calm { calm_rounds + 1 } else { 0 };
+        calm_rounds == 5
+    })
+    .await;
+    eventually("an ejection", async || {
+        let mut statuses = Vec::new();
+        for device in 1..40 {
+            statuses.push(ask_as(&site, device, "/one").await.status);
+        }
+        !statuses.contains(&500)
+    })
+    .await;
 }
 
 #[tokio::test]
