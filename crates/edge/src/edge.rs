@@ -61,7 +61,7 @@ impl Edge {
 
     /// The same, and calls `prepare` on each worker's thread, inside its runtime, before that serves.
     pub async fn start_with(config: Config, prepare: fn()) -> Result<Self, StartError> {
-        match Self::launch(config.clone(), prepare, Start::Fresh).await {
+        match Box::pin(Self::launch(config.clone(), prepare, Start::Fresh)).await {
             Err(error @ StartError::Serve(_)) if error.is_port_taken() => {
                 Self::launch_after_old_edge(config, prepare, Start::Restart).await.or(Err(error))
             }
@@ -99,7 +99,7 @@ impl Edge {
 
     /// Starts over if the old edge goes before it has yielded.
     async fn launch_after_old_edge(config: Config, prepare: fn(), start: Start) -> Result<Self, StartError> {
-        let launch = || Self::launch(config.clone(), prepare, start);
+        let launch = || Box::pin(Self::launch(config.clone(), prepare, start));
         match launch().await {
             Err(error) if error.has_old_edge_gone() => {}
             outcome => return outcome,
