@@ -20,5 +20,10 @@ for language in python kotlin swift; do
 done
 # Java has no default arguments, so without this a new field of one of these would break its callers.
 perl -pi -e 's/^data class (Config|Request|Header) \(/data class $1 \@JvmOverloads constructor(/' "$out/kotlin/larkwire/larkwire.kt"
+# UniFFI frees a result only when it is read, and a cancelled coroutine reads none. One could hold a lock or a whole body.
+perl -0pi -e 's/^    \} finally \{\n        freeFunc\(rustFuture\)/    } catch (cancelled: kotlinx.coroutines.CancellationException) {
+        runCatching { Disposable.destroy(liftFunc(uniffiRustCallWithError(errorHandler) { completeFunc(rustFuture, it) })) }
+        throw cancelled
+$&/m or die "UniFFI has changed how Kotlin awaits a call"' "$out/kotlin/larkwire/larkwire.kt"
 cp -R kotlin swift "$out/"
 for extras in python/*.py; do echo && cat "$extras"; done >>"$out/python/larkwire.py"

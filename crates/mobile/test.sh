@@ -117,8 +117,8 @@ run_kotlin() {
     fi
     "$KOTLIN_HOME/bin/kotlinc" -nowarn -cp "$classes:$debian" -d "$work/tests" "${programs[@]}"
     with_okhttp() { on_jvm "$classes:$1" $main; }
-    # The suites that need much CPU get runs of their own, so that no run comes near live_edge.py's limit.
-    local parts=('^(?!bodies|uploads|stacks)' '^(bodies|uploads)' '^stacks') part
+    # The suites that need much CPU or time get runs of their own, so that no run comes near live_edge.py's limit.
+    local parts=('^(?!bodies|uploads|subscriptions|stacks)' '^(bodies|uploads|subscriptions)' '^stacks') part
     if $timing || [[ -n ${SUITES:-} ]]; then parts=("${SUITES:-}"); fi
     for part in "${parts[@]}"; do SUITES=$part each with_okhttp "${versions[@]}"; done
 }

@@ -11,7 +11,7 @@ import os
 import stat
 import threading
 import weakref
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Callable, Iterable, Iterator
 from typing import Any
 
 
@@ -93,6 +93,65 @@ def _pickle_errors(module: dict[str, Any]) -> None:
             variant.__reduce__ = reduce
 
 
+class _Unbroken:
+    """An async generator that has failed or been cancelled says from then on that it has ended. This goes on failing."""
+
+    def __init__(self, items: AsyncGenerator[Any, None], cancelled: Callable[[], Exception]) -> None:
+        self._items = items
+        self._cancelled = cancelled
+        self._failure: Exception | None = None
+        self._has_ended = False
+
+    def __aiter__(self) -> "_Unbroken":
+        return self
+
+    async def __anext__(self) -> Any:
+        if self._failure:
+            raise self._failure
+        try:
+            return await anext(self._items)
+        except StopAsyncIteration:
+            self._has_ended = True
+            raise
+        except BaseException as failure:
+            self._failure = failure if isinstance(failure, Exception) else self._cancelled()
+            raise
+
+    async def aclose(self) -> None:
+        if not self._has_ended:
+            self._failure = self._failure or self._cancelled()
+        await self._items.aclose()
+
+
+class _UploadSteps:
+    """A wait that is cancelled changes nothing."""
+
+    def __init__(self, call: Any) -> None:
+        self._call = call
+        self._seen = 0
+
+    def __aiter__(self) -> "_UploadSteps":
+        return self
+
+    async def __anext__(self) -> int:
+        uploaded: int = await self._call.watch_uploaded(self._seen + 1)
+        if uploaded <= self._seen:
+            raise StopAsyncIteration
+        self._seen = uploaded
+        return uploaded
+
+    async def aclose(self) -> None:
+        """It holds nothing."""
+
+
+async def _chunks(call: Any) -> AsyncGenerator[bytes, None]:
+    with _cancelling_on_failure(call):
+        offset = 0
+        while chunk := await call.read(offset):
+            offset += len(chunk)
+            yield chunk
+
+
 class _CallExtras:
     """Methods of `Call`. If one fails, is cancelled or is left early, so is the request."""
 
@@ -101,13 +160,9 @@ class _CallExtras:
         with _cancelling_on_failure(self):
             return await self.read_all()
 
-    async def body(self: Any) -> AsyncIterator[bytes]:
+    def body(self: Any) -> AsyncIterator[bytes]:
         """The response's body, as it comes."""
-        with _cancelling_on_failure(self):
-            offset = 0
-            while chunk := await self.read(offset):
-                offset += len(chunk)
-                yield chunk
+        return _Unbroken(_chunks(self), globals()["RequestError"].Cancelled)
 
     async def write_all(self: Any, pieces: Iterable[bytes] | AsyncIterable[bytes]) -> None:
         """Writes each of `pieces` and finishes, unless the server answers and takes no more. Read the response next."""
@@ -123,12 +178,9 @@ class _CallExtras:
                 raise asyncio.CancelledError
             self.finish()
 
-    async def progress(self: Any) -> AsyncIterator[int]:
+    def progress(self: Any) -> AsyncIterator[int]:
         """`uploaded()`, each time that it has grown. Leaving this one early cancels nothing."""
-        seen = 0
-        while (uploaded := await self.watch_uploaded(seen + 1)) > seen:
-            seen = uploaded
-            yield uploaded
+        return _UploadSteps(self)
 
 
 @contextlib.contextmanager
@@ -209,9 +261,10 @@ async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
         raise OSError("the file has changed during its upload")
 
 
-async def _each_record(records: Any) -> AsyncIterator[Any]:
-    while (record := await records.next_record()) is not None:
-        yield record
+async def _next_record(records: Any) -> Any:
+    if (record := await records.next_record()) is None:
+        raise StopAsyncIteration
+    return record
 
 
 def _extend_call(module: dict[str, Any]) -> None:
@@ -220,7 +273,8 @@ def _extend_call(module: dict[str, Any]) -> None:
 
 
 _extend_call(globals())
-globals()["Records"].__aiter__ = _each_record
+globals()["Records"].__aiter__ = lambda records: records
+globals()["Records"].__anext__ = _next_record
 _await_by_wake_ups(globals())
 _pickle_errors(globals())
 _never_copy_pointers(globals())

@@ -1,4 +1,5 @@
 # generate.sh appends this to the generated module.
+import asyncio
 import collections
 import inspect
 from collections.abc import Awaitable, Callable
@@ -18,12 +19,17 @@ class Subscription:
         self._on_trouble = on_trouble
         self._unread: collections.deque[Any] = collections.deque()
         self._has_ended = False
+        self._answering: asyncio.Task[None] | None = None
+
+    def __del__(self) -> None:
+        self._stop_answering()
 
     def close(self) -> None:
         """Closes its stream, and ends any loop over it."""
         self._has_ended = True
         self._unread.clear()
         self._feed.cancel()
+        self._stop_answering()
 
     async def __aenter__(self) -> Self:
         return self
@@ -42,25 +48,35 @@ class Subscription:
             news = self._feed.take()
             self._unread.extend(news.events)
             self._has_ended = news.has_ended
-            if news.wants_headers is not None:
-                await self._give_headers(news.wants_headers)
+            if self._has_ended or news.question:
+                self._stop_answering()
+            if news.question and self._fresh_headers:
+                self._answering = asyncio.create_task(_answer(news.question, self._fresh_headers))
             if news.trouble is not None and self._on_trouble:
                 self._on_trouble(news.trouble)
         if not self._unread:
             raise StopAsyncIteration
         return self._unread.popleft()
 
-    async def _give_headers(self, was_unauthorized: bool) -> None:
-        assert self._fresh_headers
-        try:
-            headers = self._fresh_headers(was_unauthorized)
-            headers = await headers if inspect.isawaitable(headers) else headers
-        except BaseException as failure:
-            self._feed.lack_headers(repr(failure))
-            if not isinstance(failure, Exception):
-                raise
-        else:
-            self._feed.give_headers(headers)
+    def _stop_answering(self) -> None:
+        task, self._answering = self._answering, None
+        if task and not task.get_loop().is_closed():
+            task.get_loop().call_soon_threadsafe(task.cancel)
+
+
+async def _answer(question: Any, fresh_headers: _HeaderSource) -> None:
+    try:
+        headers = fresh_headers(question.was_unauthorized())
+        headers = await headers if inspect.isawaitable(headers) else headers
+    except BaseException as failure:
+        question.lack(repr(failure))
+        if not isinstance(failure, Exception):
+            raise
+        return
+    try:
+        question.give(headers)
+    except (AttributeError, TypeError, ValueError) as failure:
+        question.give_invalid(f"fresh_headers must give a list of Header: {failure}")
 
 
 def _subscribe(

@@ -104,7 +104,7 @@ impl Call {
         self.or_cancel(self.wait_for_chunk(offset)).await
     }
 
-    /// For the bindings' own use: the whole response, of up to 64 MiB. A caller that gives up must cancel the call.
+    /// The whole response, of up to 64 MiB. A caller that gives up must cancel the call.
     pub async fn read_all(&self) -> Result<Response, RequestError> {
         let head = self.head().await?;
         let mut body = Vec::new();

@@ -20,10 +20,25 @@ use crate::RequestError;
 /// The most that brotli gives out at once, however well a body is packed.
 const PIECE_BYTES: usize = 64 << 10;
 
+/// Asks for the codings that can be unpacked here, or for those of them that the app itself has asked for.
 pub(crate) fn ask(headers: &mut HeaderMap) -> Result<(), RequestError> {
-    // A range would be one of the packed bytes.
-    let coding = HeaderValue::from_static(if headers.contains_key(RANGE) { "identity" } else { "br, gzip" });
-    headers.try_insert(ACCEPT_ENCODING, coding).map(drop).map_err(RequestError::invalid)
+    let offers: Vec<_> = if headers.contains_key(RANGE) {
+        // A range would be one of the packed bytes.
+        Vec::new()
+    } else if headers.contains_key(ACCEPT_ENCODING) {
+        let lists = headers.get_all(ACCEPT_ENCODING).iter().filter_map(|list| list.to_str().ok());
+        lists.flat_map(|list| list.split(',')).map(str::trim).filter(|offer| can_read(offer)).collect()
+    } else {
+        vec!["br", "gzip"]
+    };
+    let list = if offers.is_empty() { "identity".into() } else { offers.join(", ") };
+    let list = HeaderValue::try_from(list).map_err(RequestError::invalid)?;
+    headers.try_insert(ACCEPT_ENCODING, list).map(drop).map_err(RequestError::invalid)
+}
+
+fn can_read(offer: &str) -> bool {
+    let coding = offer.split_once(';').map_or(offer, |(coding, _weight)| coding).trim();
+    ["br", "gzip", "identity"].iter().any(|known| coding.eq_ignore_ascii_case(known))
 }
 
 pub(crate) fn unpack(mut response: Response<Body>) -> Response<Body> {
@@ -190,6 +205,19 @@ mod tests {
     use http_body_util::{BodyExt, StreamBody};
 
     use super::*;
+
+    #[test]
+    fn an_apps_own_codings_are_kept_as_far_as_they_can_be_unpacked() {
+        for (own, sent) in [
+            ("identity", "identity"),
+            ("zstd", "identity"),
+            ("br;q=1.0, GZIP ;q=0.9,deflate;q=0.8, *", "br;q=1.0, GZIP ;q=0.9"),
+        ] {
+            let mut headers = HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static(own))]);
+            ask(&mut headers).unwrap();
+            assert_eq!(headers[ACCEPT_ENCODING], sent);
+        }
+    }
 
     fn unpacked(packed: &[u8], piece_bytes: usize) -> Option<Bytes> {
         unpacked_from("gzip", packed, piece_bytes)

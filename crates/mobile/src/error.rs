@@ -82,6 +82,22 @@ impl From<ErrorKind> for Cause {
     }
 }
 
+/// For a request that has reached no server.
+impl From<Cause> for ErrorKind {
+    fn from(cause: Cause) -> Self {
+        match cause {
+            Cause::Network | Cause::Proxy => Self::Connect,
+            Cause::Tls => Self::Tls,
+            Cause::InvalidRequest => Self::InvalidRequest,
+            Cause::Rejected | Cause::Unauthorized => Self::Rejected,
+            Cause::Timeout => Self::Timeout,
+            Cause::TooLarge => Self::TooLarge,
+            Cause::Server => Self::Protocol,
+            Cause::Replaced => Self::Replaced,
+        }
+    }
+}
+
 impl From<larkwire::Error> for RequestError {
     fn from(error: larkwire::Error) -> Self {
         let kind = match error.kind() {

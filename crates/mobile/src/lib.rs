@@ -6,6 +6,7 @@ mod blocking;
 mod call;
 mod codings;
 mod error;
+mod file_pieces;
 mod forks;
 mod handle;
 mod invalid_input;
@@ -35,6 +36,7 @@ use larkwire::{Timeouts, UploadProgress};
 pub use self::blocking::{ResponseEnd, ResponsePiece, ResponseStart};
 pub use self::call::Call;
 pub use self::error::{Cause, RequestError};
+pub use self::file_pieces::FilePieces;
 pub use self::handle::Handle;
 pub use self::invalid_input::InvalidInput;
 pub use self::message::{Challenge, Head, Header, Latest, PaymentStatus, Request, Response};
@@ -49,7 +51,7 @@ pub use self::proxy::{BypassProxy, ProxyLookup, set_proxy_lookup};
 use self::reach::Lookout;
 pub use self::records::{AttemptRecord, Records, RequestEnding, RequestRecord};
 pub use self::runtime::wake_directly;
-pub use self::subscription::{Event, EventFeed, SubscriptionNews};
+pub use self::subscription::{Event, EventFeed, HeadersQuestion, SubscriptionNews};
 
 uniffi::setup_scaffolding!("larkwire");
 

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use larkwire::Outcome;
 use larkwire::client::{Attempt, AttemptResult, Ending, Record};
@@ -94,6 +95,14 @@ impl Client {
     pub fn records(&self) -> Records {
         let records = Mutex::new(self.inner().records());
         Records { inner: PerProcess::of((records, CancellationToken::new())), missed: AtomicI64::new(0) }
+    }
+
+    /// For the bindings' own use: a request has failed while it waited for its server, or with no `failure` was cancelled.
+    pub fn record_unsent(&self, method: &str, url: &str, waited_ms: i64, failure: Option<Cause>) {
+        let (Ok(method), Ok(uri)) = (method.parse(), url.parse()) else { return };
+        let waited = Duration::from_millis(waited_ms.try_into().unwrap_or(0));
+        let ending = failure.map_or(Ending::Cancelled, |it| Ending::Failed(Outcome::NotProcessed, it.into()));
+        self.inner().record_unsent(&method, &uri, waited, ending);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Rust never calls the app. It leaves news, which the app waits for and then takes, so a cancelled wait loses none.
 
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use http::HeaderMap;
 use larkwire::BoxError;
@@ -35,8 +35,8 @@ pub struct SubscriptionNews {
     pub events: Vec<Event>,
     /// Why a stream has ended or has not opened.
     pub trouble: Option<String>,
-    /// It is there if `give_headers` must be called, and true if the last ones got 401.
-    pub wants_headers: Option<bool>,
+    /// It takes the place of any earlier one, whose time is then up.
+    pub question: Option<Arc<HeadersQuestion>>,
     /// Nothing more will come.
     pub has_ended: bool,
 }
@@ -45,9 +45,16 @@ pub struct SubscriptionNews {
 #[derive(uniffi::Object)]
 pub struct EventFeed {
     inbox: watch::Sender<Inbox>,
-    /// Where the headers go that the app was last asked for.
-    asker: Mutex<Option<HeaderReply>>,
     task: PerProcess<AbortOnDropHandle<()>>,
+}
+
+/// For the bindings' own use: one request for fresh headers. Answer it beside the loop that takes the news, since an
+/// answer may never come. A late one is ignored.
+#[derive(uniffi::Object)]
+pub struct HeadersQuestion {
+    reopening: Reopening,
+    reply: Mutex<Option<HeaderReply>>,
+    inbox: watch::Sender<Inbox>,
 }
 
 type HeaderReply = oneshot::Sender<Result<HeaderMap, BoxError>>;
@@ -77,7 +84,7 @@ impl Client {
         }
         let filled = inbox.clone();
         let task = runtime::spawn(async move { fill(&filled, client.subscribe(request)).await });
-        Ok(EventFeed { inbox, asker: Mutex::default(), task: PerProcess::of(task) })
+        Ok(EventFeed { inbox, task: PerProcess::of(task) })
     }
 
     /// How soon subscriptions notice that their edge has fallen silent, unless their request says. It is 3 s at first.
@@ -105,33 +112,21 @@ impl EventFeed {
         }
         let mut taken = Ok(SubscriptionNews::default());
         self.inbox.send_modify(|inbox| {
-            let (reopening, reply) = inbox.ask.take().unzip();
-            if reply.is_some() {
-                *self.asker.lock().unwrap_or_else(PoisonError::into_inner) = reply;
-            }
+            let question = inbox.ask.take().map(|(reopening, reply)| {
+                Arc::new(HeadersQuestion { reopening, reply: Some(reply).into(), inbox: self.inbox.clone() })
+            });
             inbox.bytes = 0;
             taken = match &inbox.end {
                 Some(Err(error)) if inbox.events.is_empty() => Err(error.clone()),
                 end => Ok(SubscriptionNews {
                     events: std::mem::take(&mut inbox.events),
                     trouble: inbox.trouble.take(),
-                    wants_headers: reopening.map(|reopening| reopening.was_unauthorized),
+                    question,
                     has_ended: matches!(end, Some(Ok(()))),
                 }),
             };
         });
         taken
-    }
-
-    /// Answers `wants_headers`.
-    pub fn give_headers(&self, headers: Vec<Header>) -> Result<(), RequestError> {
-        self.reply(Ok(header_map(headers)?));
-        Ok(())
-    }
-
-    /// The same for an app that has failed to make them. It is asked again after a pause.
-    pub fn lack_headers(&self, reason: String) {
-        self.reply(Err(reason.into()));
     }
 
     /// Closes the stream, and ends any wait.
@@ -145,10 +140,40 @@ impl EventFeed {
     }
 }
 
-impl EventFeed {
+#[uniffi::export]
+impl HeadersQuestion {
+    /// Whether the last headers got 401.
+    pub fn was_unauthorized(&self) -> bool {
+        self.reopening.was_unauthorized
+    }
+
+    /// Headers that cannot be sent fail the subscription.
+    pub fn give(&self, headers: Vec<Header>) {
+        match header_map(headers) {
+            Ok(headers) => self.reply(Ok(headers)),
+            Err(error) => self.end(error),
+        }
+    }
+
+    /// So does an answer that is no list of headers.
+    pub fn give_invalid(&self, reason: String) {
+        self.end(RequestError::invalid(reason));
+    }
+
+    /// The app has failed to make them. It is asked again after a pause.
+    pub fn lack(&self, reason: String) {
+        self.reply(Err(reason.into()));
+    }
+}
+
+impl HeadersQuestion {
+    fn end(&self, error: RequestError) {
+        self.inbox.send_modify(|inbox| _ = inbox.end.get_or_insert(Err(error)));
+    }
+
     fn reply(&self, headers: Result<HeaderMap, BoxError>) {
-        if let Some(asker) = self.asker.lock().unwrap_or_else(PoisonError::into_inner).take() {
-            _ = asker.send(headers);
+        if let Some(reply) = self.reply.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            _ = reply.send(headers);
         }
     }
 }

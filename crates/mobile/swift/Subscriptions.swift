@@ -5,8 +5,8 @@ extension Client {
     /// The server-sent events of a GET, each once and in order, through tunnels, new networks and lost edges. Each loop has a
     /// stream of its own, which closes when the loop ends or its task is cancelled. A 204 ends the sequence.
     ///
-    /// `freshHeaders` runs before each stream opens, and is told whether its last headers got 401. If it throws, it is asked
-    /// again after a pause. `onTrouble` hears why there is no stream, while the client goes on trying.
+    /// `freshHeaders` runs before each stream opens, and is told whether its last headers got 401. If it throws, or takes
+    /// over 30 s, it is asked again after a pause. `onTrouble` hears why there is no stream, while the client goes on trying.
     public func subscribe(
         request: Request,
         freshHeaders: (@Sendable (_ wasUnauthorized: Bool) async throws -> [Header])? = nil,
@@ -27,6 +27,11 @@ public struct ServerSentEvents: AsyncSequence, AsyncIteratorProtocol {
     var feed: EventFeed?
     var unread: ArraySlice<Event> = []
     var hasEnded = false
+    fileprivate var answering: Answering?
+
+    init(client: Client, request: Request, freshHeaders: (@Sendable (Bool) async throws -> [Header])?, onTrouble: (@Sendable (String) -> Void)?) {
+        (self.client, self.request, self.freshHeaders, self.onTrouble) = (client, request, freshHeaders, onTrouble)
+    }
 
     public func makeAsyncIterator() -> Self { self }
 
@@ -38,17 +43,25 @@ public struct ServerSentEvents: AsyncSequence, AsyncIteratorProtocol {
             let news = try feed.take()
             (unread, hasEnded) = (news.events[...], news.hasEnded)
             if let reason = news.trouble { onTrouble?(reason) }
-            if let wasUnauthorized = news.wantsHeaders, let freshHeaders {
-                let headers: [Header]
-                do {
-                    headers = try await freshHeaders(wasUnauthorized)
-                } catch {
-                    feed.lackHeaders(reason: "\(error)")
-                    continue
-                }
-                try feed.giveHeaders(headers: headers)
-            }
+            if let question = news.question, let freshHeaders { answering = Answering(question, with: freshHeaders) }
         }
         return unread.popFirst()
     }
+}
+
+/// One run of `freshHeaders`, which is cancelled once it is released.
+private final class Answering {
+    private let task: Task<Void, Never>
+
+    init(_ question: HeadersQuestion, with freshHeaders: @escaping @Sendable (Bool) async throws -> [Header]) {
+        task = Task {
+            do {
+                question.give(headers: try await freshHeaders(question.wasUnauthorized()))
+            } catch {
+                question.lack(reason: "\(error)")
+            }
+        }
+    }
+
+    deinit { task.cancel() }
 }

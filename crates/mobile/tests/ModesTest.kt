@@ -1,8 +1,12 @@
 // An app turns Larkwire off and on while it runs.
+import java.security.cert.X509Certificate
+import javax.net.ssl.X509TrustManager
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
+import kotlin.test.assertIs
 import kotlin.test.assertNotNull
 import kotlin.test.assertNull
+import kotlinx.coroutines.delay
 import larkwire.*
 import okhttp3.OkHttpClient
 import okhttp3.RequestBody
@@ -55,6 +59,31 @@ suspend fun modes() {
         val app = Switched().apply { larkwire.setMode(Mode.OFF) }
         assertEquals(2, app.send("/count/$name") { header("larkwire-no-indexing", "?1") }.second!!.httpVersion)
         assertNull(app.send("/count/$name").second)
+    }
+    test("when off, only the hosts that the edges serve are held to the app's roots") { name ->
+        val larkwire = Client(config).apply { setMode(Mode.OFF) }
+        val stranger = System.getenv("STRANGER")
+        val anyone = object : X509TrustManager by trustIn(config.rootPem!!) {
+            override fun checkServerTrusted(chain: Array<X509Certificate>, type: String) {}
+        }
+        val loopback = object : okhttp3.Dns { override fun lookup(hostname: String) = okhttp3.Dns.SYSTEM.lookup("127.0.0.1") }
+        val http = ours(LarkwireInterceptor(larkwire)) { trust(anyone).dns(loopback) }
+        fun at(host: String) = get("/").url("https://$host:${stranger.substringAfter(':')}/count/$name")
+        assertEquals("200 0", http.fetch(at("other.test")))
+        assertEquals(Cause.TLS, assertIs<RequestException.NotProcessed>(outcomeOf { http.fetch(at("api.test")) }).kind)
+    }
+    test("when off, a write takes no HTTP/1.1 connection that has been idle") { name ->
+        val larkwire = Client(config).apply { setMode(Mode.OFF) }
+        val used = mutableListOf<okhttp3.Connection>()
+        val http = ours(LarkwireInterceptor(larkwire) { true }) {
+            protocols(listOf(okhttp3.Protocol.HTTP_1_1)).addNetworkInterceptor { used += it.connection()!!; it.proceed(it.request()) }
+        }
+        http.fetch(get("/count/$name"))
+        delay(1100)
+        http.fetch(get("/count/$name"))
+        delay(1100)
+        assertEquals("200 paid 12.50", http.fetch(post("/open/pay/$name")))
+        assertEquals(listOf(true, true, false), used.map { it === used[0] })
     }
     test("a client with no TCP cannot be turned off") {
         assertFailsWith<InvalidInput> { client.setMode(Mode.OFF) }

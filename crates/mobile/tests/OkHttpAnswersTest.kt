@@ -39,6 +39,16 @@ private fun logging(isRead: (RequestBody) -> Boolean): Settings = {
 }
 
 suspend fun answersThroughOkHttp() {
+    val replacements = mapOf<String, (Response) -> Response.Builder>(
+        "its body" to { it.newBuilder() },
+        "it all" to { Response.Builder().request(it.request()).protocol(it.protocol()).code(it.code()).message("") },
+    )
+    for ((what, head) in replacements) {
+        val replacing = Interceptor { it.proceed(it.request()).use(head).body(ResponseBody.create(null, "sorry")).build() }
+        same("a write's failure can be read once a network interceptor has replaced $what", "500 sorry", { addNetworkInterceptor(replacing) }) {
+            fetch(post("/open/fail/$it"))
+        }
+    }
     for (size in listOf(14, 200_000)) {
         for (action in listOf("quiet", "cut-later")) {
             test("a POST of $size bytes has its status although its answer is $action") { name ->

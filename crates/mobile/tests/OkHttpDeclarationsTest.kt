@@ -105,10 +105,19 @@ suspend fun declarationsThroughOkHttp() {
                 { post("/").url("https://${System.getenv("NO_LEDGER")}/token/valid?of=$name").build() },
             )
             val tagged = listOf("/open/token/valid", "/guarded/$name").map { post("$it?of=$name", "refresh").marked(Kind.REPEATABLE).build() }
-            val stacks = tokens.flatMap { listOf<Settings>(first(it), { addInterceptor(refreshing(it)) }) } + tagged.map { token -> first { token } }
-            for (settings in stacks) {
+            val before = tokens.map { first(it) } + tagged.map { token -> first { token } }
+            val after401 = tokens.map<_, Settings> { token -> { addInterceptor(refreshing(token)) } }
+            for (settings in before + after401) {
                 val http = ours(LarkwireInterceptor(client) { "https://${it.host()}:${it.port()}" == edge }, settings)
-                assertRefused("in a call of its own") { http.fetch(post("/guarded/$name").declare(name)) }
+                val pay: () -> Unit = { http.fetch(post("/guarded/$name").declare(name)) }
+                if (mark == "a key" && settings in after401) {
+                    // The key has been refused, which says nothing of earlier calls.
+                    val outcome = assertIs<RequestException.OutcomeUnknown>(outcomeOf(pay))
+                    assertEquals(Cause.INVALID_REQUEST, outcome.kind)
+                    assertContains(outcome.reason, "in a call of its own")
+                } else {
+                    assertRefused("in a call of its own", pay)
+                }
             }
             assertEquals(emptyList(), recordsOf(name))
             assertEquals("200 paid 12.50", ours { addInterceptor(refreshingInItsOwnCall) }.fetch(post("/guarded/$name").declare(name)))

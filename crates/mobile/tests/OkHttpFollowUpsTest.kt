@@ -49,7 +49,10 @@ suspend fun followUpsThroughOkHttp() {
     test("nor its key") { name ->
         val keyed = Interceptor { it.proceed(it.request().newBuilder().header("Idempotency-Key", name).build()) }
         val inheriting = refreshing { it.rewritten("/token/valid?of=$name", "refresh") }
-        assertIs<RequestException.NotProcessed>(outcomeOf { ours { addInterceptor(keyed).addInterceptor(inheriting) }.fetch(post("/guarded/$name")) })
+        // The key has been refused, which says nothing of earlier calls.
+        val outcome = outcomeOf { ours { addInterceptor(keyed).addInterceptor(inheriting) }.fetch(post("/guarded/$name")) }
+        assertEquals(larkwire.Cause.INVALID_REQUEST, assertIs<RequestException.OutcomeUnknown>(outcome).kind)
+        assertEquals(emptyList(), recordsOf(name))
         assertEquals("200 paid 12.50", ours { addInterceptor(keyed).addInterceptor(refreshingInItsOwnCall) }.fetch(post("/guarded/$name")))
     }
     test("a 401 that is cut short gives nothing back") { name ->

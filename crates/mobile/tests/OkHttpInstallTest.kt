@@ -173,6 +173,16 @@ suspend fun installationInOkHttp() {
             assertEquals("200 paid 12.50" to 1, pinning("127.0.0.1").fetch(api("/open/pay/$name")) to count(name))
         }
     }
+    test("no request takes a connection to the fallback host that has been idle") { name ->
+        cutOff { phone, _ ->
+            val used = mutableSetOf<Connection>()
+            // This server keeps its connections.
+            val http = installed(phone, config.edges[0]) { addNetworkInterceptor { used += it.connection()!!; it.proceed(it.request()) } }
+            http.fetch(request("/count/$name"))
+            kotlinx.coroutines.delay(1100)
+            assertEquals("200 0" to 2, http.fetch(request("/count/$name")) to used.size)
+        }
+    }
     test("a fallback host that the app's roots refuse is sent nothing, although OkHttp trusts it") { name ->
         cutOff { trusting, _ ->
             val http = installed(Client(trusting.config().copy(rootPem = larkwire.platformRoots()))) { readTimeout(3, TimeUnit.SECONDS) }

@@ -77,6 +77,11 @@ suspend fun outcomesThroughOkHttp() {
         handle.close()
         assertInDoubt(failure, call)
     }
+    test("an own key that an edge has refused is not denied, since an earlier call may have paid with it") { name ->
+        val payment = post("/guarded/$name").header("Idempotency-Key", name)
+        val call = ours { authenticator { _, _ -> throw kept } }.named(payment)
+        assertInDoubt(call.failure(), call)
+    }
     test("a call's first failure does not deny its retry") { name ->
         var tries = 0
         val failingOnce = Interceptor { if (tries++ == 0) throw kept else it.proceed(it.request()) }

@@ -15,9 +15,9 @@ class Checkout(val url: String) {
     val json = "12.50".toByteArray()
     val shown = CopyOnWriteArrayList<String>()
 
-    fun showReceipt(response: Response) = shown.add(response.body.decodeToString())
+    fun showReceipt(body: ByteArray) = shown.add(body.decodeToString())
 
-    fun showRefusal(response: Response) = shown.add("refused with ${response.head.status}")
+    fun showRefusal(status: Int) = shown.add("refused with $status")
 
     fun showPending() = shown.add("pending")
 }
@@ -44,6 +44,11 @@ suspend fun paymentSample() {
         val checkout = Checkout("$URL/moved/$name")
         repeat(2) { checkout.sample(client) }
         assertEquals(List(2) { "refused with 307" } to 0, checkout.shown.toList() to count(name))
+    }
+    test("the sample shows a declined payment as refused") { name ->
+        val checkout = Checkout("$URL/declined/$name")
+        checkout.sample(client)
+        assertEquals(listOf("refused with 402"), checkout.shown)
     }
     test("a first send is not reported as not processed once a copy of its handle could run") { name ->
         val payment = Request("$URL/pay/$name", "POST")

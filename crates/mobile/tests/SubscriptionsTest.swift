@@ -20,6 +20,14 @@ func testSubscriptions() async throws {
         return given == (1...9).map { Event(id: "\($0)", event: "offer", data: "café\n\($0)") }
             && asked.starts(with: [false, false, true, false])
     }
+    try await test("a token that never comes is given up, and asked for again") { client, name in
+        let asked = Locked(0)
+        let ticks = client.subscribe(request: Request(url: "\(url)/events/\(name)"), freshHeaders: { _ in
+            if asked.with({ $0 += 1; return $0 }) == 1 { try await Task.sleep(nanoseconds: 3_600_000_000_000) }
+            return []
+        })
+        return try await ticks.first { _ in true }?.data == "tick"
+    }
     try await test("a subscription's stream closes when its loop ends") { client, name in
         for try await _ in client.subscribe(request: Request(url: "\(url)/events/\(name)")) { break }
         try await untilCounted(client, name)

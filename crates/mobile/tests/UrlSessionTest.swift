@@ -132,7 +132,7 @@ func testUrlSession() async throws {
         for request in [get("/header/x-app"), get("/header/x-app#part", ["X-App": "own"]), get("/header/accept-encoding"), get("/zipped/text")] {
             endings.append(await session.ending(request))
         }
-        return size == 3_000_000 && same(endings, ["200 rides", "200 own", "200 br, gzip", "200 text"])
+        return size == 3_000_000 && same(endings, ["200 rides", "200 own", "200 br", "200 text"])
     }
     try await test("only the listed hosts are taken") { client, _ in
         let own = session(try client.withSystemRoots()).configuration.protocolClasses![0] as! URLProtocol.Type

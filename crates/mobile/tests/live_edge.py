@@ -1,7 +1,8 @@
 """Runs a command against a live edge: live_edge.py LARKWIRE FOLDER COMMAND...
 
 The command finds the edge's address in $EDGE, its authority in $ROOT_PEM, its pin in $PIN, and a list that revokes
-its certificate in $CRL_PEM. $NO_LEDGER is the backend itself, over TLS.
+its certificate in $CRL_PEM. $NO_LEDGER is the backend itself, over TLS, and $STRANGER is the same under a certificate
+that no authority has signed.
 Paths under /bytes go to `larkwire backend`, which is fast enough to time against, and
 the rest to the backend below. A POST needs an idempotency key, except under /open.
 """
@@ -89,7 +90,7 @@ class Backend(BaseHTTPRequestHandler):
             return self.answer(b"", 401)
         if action == "challenged" and self.headers["authorization"] != "fresh":
             return self.answer(b"expired", 401, **{"www-authenticate": 'Bearer realm="pay"'})
-        if action == "declining":
+        if action in ("declining", "declined"):
             return self.answer(b"declined", 402)
         if action == "moved":
             return self.answer(b"", 307, location=f"../pay/{name}")
@@ -459,6 +460,8 @@ def make_certificates(folder: Path) -> None:
     authority = "ca -config ca.cnf -cert ca.pem -keyfile ca.key"
     openssl(folder, f"{NEW} -keyout ca.key -out ca.pem -subj /CN=authority")
     openssl(folder, NEW_LEAF)
+    names = "-subj /CN=stranger -addext subjectAltName=DNS:api.test,DNS:other.test"
+    openssl(folder, f"{NEW} -keyout stranger-key.pem -out stranger-cert.pem {names}")
     openssl(folder, f"{authority} -revoke cert.pem")
     openssl(folder, f"{authority} -gencrl -out crl.pem")
 
@@ -468,10 +471,10 @@ def renew(folder: Path, edge: subprocess.Popen[str]) -> None:
     edge.send_signal(signal.SIGHUP)
 
 
-def no_ledger(folder: Path) -> int:
+def no_ledger(folder: Path, prefix: str = "") -> int:
     """Serves the backend over TLS with no edge, and returns its port."""
     tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    tls.load_cert_chain(folder / "cert.pem", folder / "key.pem")
+    tls.load_cert_chain(folder / f"{prefix}cert.pem", folder / f"{prefix}key.pem")
     server = ThreadingHTTPServer(("127.0.0.1", 0), Backend)
     server.socket = tls.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
     threading.Thread(target=server.serve_forever, daemon=True).start()
@@ -504,6 +507,7 @@ def main(larkwire: str, folder_name: str, *command: str) -> int:
             files = {"ROOT_PEM": (folder / "ca.pem").read_text(), "CRL_PEM": (folder / "crl.pem").read_text()}
             environment = {**os.environ, **files, "EDGE": edge, "PIN": pin(folder / "key.pem")}
             environment["NO_LEDGER"] = f"127.0.0.1:{no_ledger(folder)}"
+            environment["STRANGER"] = f"127.0.0.1:{no_ledger(folder, 'stranger-')}"
             return subprocess.run(command, env=environment, timeout=600, check=False).returncode
 
 

@@ -1,6 +1,8 @@
 """The outbox through the Python binding, against a live edge. Run it with test.sh."""
 
 import asyncio
+import os
+import sys
 import tempfile
 import unittest
 import uuid
@@ -9,6 +11,20 @@ from larkwire import Cause, Header, Outbox, OutboxError, Request
 from test_python import URL, new_client
 
 FRESH = [Header(name="authorization", value="fresh")]
+# It dies at its first report. Its child lives until its input is closed.
+FORKING_APP = """
+import asyncio, os, sys
+from larkwire import Client, Config, Outbox
+
+async def main():
+    client = Client(Config(edges=[os.environ["EDGE"]], root_pem=os.environ["ROOT_PEM"]))
+    async for _ in Outbox(sys.argv[1], "ann").send(client):
+        if os.fork() == 0:
+            sys.stdin.read()
+        os._exit(0)
+
+asyncio.run(main())
+"""
 
 
 class Outboxes(unittest.IsolatedAsyncioTestCase):
@@ -47,6 +63,30 @@ class Outboxes(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((removed.may_have_run, paid.body, await self.ask("count")), (False, b"paid 12.50", b"1"))
         with self.assertRaises(OutboxError.Invalid):
             await self.outbox.enqueue(Request(url=URL))
+
+    async def test_a_send_that_has_timed_out_or_failed_never_looks_finished(self):
+        await self.outbox.enqueue(self.payment("guarded"))
+        await self.outbox.enqueue(self.payment("held"))
+        stuck = self.outbox.send(self.client)
+        for _ in range(2):
+            with self.assertRaises(OutboxError.Stuck):
+                await anext(stuck)
+        reports = self.outbox.send(self.client, FRESH)
+        await anext(reports)
+        with self.assertRaises(TimeoutError):
+            await asyncio.wait_for(anext(reports), 0.05)
+        with self.assertRaises(OutboxError.Cancelled):
+            await anext(reports)
+        await self.ask("release")
+
+    async def test_a_fork_keeps_no_lock_once_its_sending_parent_has_died(self):
+        await self.outbox.enqueue(self.payment("pay"))
+        reading, writing = os.pipe()
+        for end in reading, writing:
+            self.addCleanup(os.close, end)
+        app = await asyncio.create_subprocess_exec(sys.executable, "-c", FORKING_APP, self.folder, stdin=reading)
+        self.assertEqual(await app.wait(), 0)
+        self.assertEqual([it.fate.body for it in await self.sent()], [b"paid 12.50"])
 
     async def test_a_second_sender_is_refused_and_one_that_is_cancelled_pays_once(self):
         await self.outbox.enqueue(self.payment("held"))

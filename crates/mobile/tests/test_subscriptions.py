@@ -37,6 +37,11 @@ class Subscriptions(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(refusal.exception.kind, Cause.UNAUTHORIZED)
         self.assertRaises(InvalidInput, self.client.set_max_silence, 0)
 
+    async def test_an_answer_that_is_no_list_of_headers_is_an_error(self):
+        for answer in None, {"authorization": "fresh"}:
+            with self.assertRaisesRegex(RequestError.NotProcessed, "list of Header"):
+                await anext(self.client.subscribe(self.request("events"), lambda _, answer=answer: answer))
+
     async def test_a_cancelled_wait_loses_no_event(self):
         request = Request(url=f"{URL}/offers/{self.name}", headers=[Header(name="authorization", value="fresh")])
         offers, given = self.client.subscribe(request), []
@@ -46,6 +51,21 @@ class Subscriptions(unittest.IsolatedAsyncioTestCase):
             if not waiting.cancel():
                 given.append(int(waiting.result().id))
         self.assertEqual(given, list(range(1, 10)))
+
+    async def test_waits_that_time_out_do_not_cancel_the_token(self):
+        is_ready, asked = asyncio.Event(), []
+
+        async def token(was_unauthorized):
+            asked.append(was_unauthorized)
+            await is_ready.wait()
+            return []
+
+        async with self.client.subscribe(self.request("events"), token) as ticks:
+            while not asked:
+                with self.assertRaises(TimeoutError):
+                    await asyncio.wait_for(anext(ticks), 0.05)
+            is_ready.set()
+            self.assertEqual(((await anext(ticks)).data, asked), ("tick", [False]))
 
     async def test_leaving_it_closes_the_stream_at_the_backend(self):
         self.client.set_max_silence(60_000)

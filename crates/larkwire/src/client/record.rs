@@ -156,6 +156,16 @@ impl Records {
     }
 }
 
+impl crate::Client {
+    /// For a wrapper that waits for a [peer](Self::peer) before it sends: the record of a request that has ended in that wait.
+    #[doc(hidden)]
+    pub fn record_unsent(&self, method: &Method, uri: &Uri, waited: Duration, ending: Ending) {
+        let log = Log::new(method, uri);
+        log.record().ended = Some(waited);
+        Closer::new(log, self.routes.context().readers.clone()).end(ending);
+    }
+}
+
 impl Readers {
     pub(super) fn add(&self) -> Records {
         let sender = self.0.get_or_init(|| broadcast::Sender::new(BACKLOG));

@@ -64,7 +64,7 @@ final class EdgeConnection implements Connection {
         if (peer == null && isRead && client.networkInterceptors().isEmpty()) {
             peer = ExtrasKt.awaitEarlyPeer(larkwire, origin, cancellation::isDue);
         }
-        peer = peer != null ? peer : peer(owner, url, origin, false, cancellation);
+        peer = peer != null ? owner.hosts().accept(url, peer) : peer(owner, url, origin, false, cancellation);
         owner.hasConnected = true;
         Approval approval = Approval.find(chain, client, peer);
         boolean isRenewed = false;
@@ -99,12 +99,7 @@ final class EdgeConnection implements Connection {
 
     private static Peer peer(LarkwireInterceptor owner, HttpUrl url, Request origin, boolean isLive, Cancellation cancellation)
             throws IOException, Objection {
-        Peer peer = ExtrasKt.awaitPeer(owner.client(), origin, isLive, cancellation::isDue);
-        if (peer == null) {
-            throw Objection.foreign("the edge's certificate does not name " + url.host()
-                    + ". If the edges serve that host, list it in Config.edgeHosts");
-        }
-        return peer;
+        return owner.hosts().accept(url, ExtrasKt.awaitPeer(owner.client(), origin, isLive, cancellation::isDue));
     }
 
     /** A later attempt may meet an edge with other certificates. */

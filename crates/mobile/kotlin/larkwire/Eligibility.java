@@ -61,7 +61,7 @@ final class Eligibility {
         return takes != null && url.isHttps() && takes.test(url);
     }
 
-    boolean takes(okhttp3.Request request) {
+    private boolean takes(okhttp3.Request request) {
         return request.isHttps() && (takes == null || takes.test(request.url()));
     }
 

@@ -63,6 +63,11 @@ final class Exchange {
         return url.port() == 443 ? host : host + ":" + url.port();
     }
 
+    /** The part of its URL that is sent. */
+    static String urlOf(okhttp3.Request request) {
+        return request.url().newBuilder().username("").password("").fragment(null).build().toString();
+    }
+
     /** A response of the interceptor's own, for OkHttp to follow up. */
     static okhttp3.Response standIn(okhttp3.Request request, int status, Headers headers, byte[] body) {
         okhttp3.Response.Builder head = new okhttp3.Response.Builder().request(request).protocol(Protocol.QUIC);
@@ -261,8 +266,7 @@ final class Exchange {
                 headers.add(new Header(name, request.headers().value(index)));
             }
         }
-        HttpUrl url = request.url().newBuilder().username("").password("").fragment(null).build();
-        return new Request(url.toString(), request.method(), headers, content == null ? null : content.toByteArray(), urgency,
+        return new Request(urlOf(request), request.method(), headers, content == null ? null : content.toByteArray(), urgency,
                 isDuplex ? 0L : chain.readTimeoutMillis(), attempt.handle, attempt.isPayment(), attempt.isRepeatable(),
                 owner.eligibility().lists(request.url()), false, null, owner.placeOf(chain, connection.client()),
                 false, request.header(NO_INDEXING) != null, MaxSilence.of(request), file == null ? null : file.path());

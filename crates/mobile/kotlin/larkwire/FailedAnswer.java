@@ -86,7 +86,7 @@ final class FailedAnswer implements Trailers.Body {
             long count = response.body().source().read(sink, limit);
             Buffer kept = copy;
             if (count < 0) {
-                trailers = response.trailers();
+                trailers = trailersAtEnd();
             } else if (kept != null && kept.size() + count <= MAX_BYTES) {
                 // A shared segment would hold 8 KiB for each small read.
                 sink.copyTo(kept.outputStream(), sink.size() - count, count);
@@ -99,6 +99,16 @@ final class FailedAnswer implements Trailers.Body {
             throw failed;
         } finally {
             reading.unlock();
+        }
+    }
+
+    /** A network interceptor may have replaced the body, or the whole response, with one that has none. */
+    private Headers trailersAtEnd() {
+        try {
+            return response.trailers();
+        } catch (IOException | RuntimeException absent) {
+            // Each OkHttp says so with another exception.
+            return Headers.of();
         }
     }
 

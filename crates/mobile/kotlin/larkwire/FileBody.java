@@ -5,13 +5,12 @@ import java.io.IOException;
 import okhttp3.MediaType;
 import okhttp3.RequestBody;
 import okio.BufferedSink;
-import okio.Okio;
-import okio.Source;
 
 /**
  * A request's body that Larkwire reads from a file itself, and so can send again at any size if its request may be repeated.
  *
- * <p>Once an interceptor has wrapped it, or where its request has a key, it is a body like any other.
+ * <p>Once an interceptor has wrapped it, or where its request has a key, it is kept like any other body. Whoever sends it,
+ * it fails short of its end if the file changes.
  */
 public final class FileBody extends RequestBody {
     private final File file;
@@ -39,8 +38,12 @@ public final class FileBody extends RequestBody {
 
     @Override
     public void writeTo(BufferedSink sink) throws IOException {
-        try (Source source = Okio.source(file)) {
-            sink.writeAll(source);
+        try (FilePieces pieces = new FilePieces(path())) {
+            for (byte[] piece = pieces.read(); piece != null; piece = pieces.read()) {
+                sink.write(piece);
+            }
+        } catch (InvalidInput failure) {
+            throw new IOException(failure.getMessage(), failure);
         }
     }
 }

@@ -85,6 +85,13 @@ final class Internals {
                 .anyMatch(field -> field.getName().equals(name) && Boolean.TRUE.equals(new Slot<>(owner, field).get()));
     }
 
+    /** Sets to true each field of {@code owner} whose name matches {@code names}. */
+    static void raise(Object owner, String names) {
+        Arrays.stream(FIELDS.computeIfAbsent(owner.getClass(), Internals::instanceFields))
+                .filter(field -> field.getName().matches(names))
+                .forEach(field -> new Slot<>(owner, field).set(true));
+    }
+
     /** Calls a method that only some versions have. Returns null if this one lacks it. */
     static Object call(Object target, Class<?> owner, String name, Class<?>[] types, Object... arguments) {
         Optional<Method> method = METHODS.computeIfAbsent(Arrays.asList(owner, name), unused -> method(owner, name, types));

@@ -47,6 +47,7 @@ public final class LarkwireInterceptor implements Interceptor {
     private final Fallback fallback;
     private final Eligibility eligibility;
     private final Places places;
+    private final EdgeHosts hosts;
     private final Map<okhttp3.Call, Metrics> metrics = Collections.synchronizedMap(new WeakHashMap<>());
     private final Map<okhttp3.Call, Handle> handles = Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -65,6 +66,7 @@ public final class LarkwireInterceptor implements Interceptor {
         this.fallback = fallback;
         this.eligibility = new Eligibility(client.config(), client::edges, takes);
         this.places = new Places(client);
+        this.hosts = new EdgeHosts(client);
     }
 
     /**
@@ -141,6 +143,10 @@ public final class LarkwireInterceptor implements Interceptor {
     /** Null if it has none. */
     Fallback fallback() {
         return fallback;
+    }
+
+    EdgeHosts hosts() {
+        return hosts;
     }
 
     Places places() {

@@ -12,10 +12,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import okhttp3.Connection;
 import okhttp3.Headers;
 import okhttp3.HttpUrl;
 import okhttp3.Interceptor;
 import okhttp3.OkHttpClient;
+import okhttp3.Protocol;
 import okhttp3.RequestBody;
 import okio.ByteString;
 
@@ -385,6 +387,13 @@ final class Transport implements Interceptor {
         } catch (IOException failure) {
             throw new Final(failure);
         }
+        if (isAtFallback) {
+            // No edge answers, so the network may be gone. Only a handshake shows that it is not.
+            KeptConnections.retire(chain.request().url(), any -> true);
+        } else if (!trusts.isEmpty() && !new Marks(chain.request()).isRead(null)) {
+            // OkHttp reads an idle HTTP/2 connection, and so sees its end.
+            KeptConnections.retire(chain.request().url(), kept -> kept.protocol() != Protocol.HTTP_2);
+        }
         return connect.intercept(chain);
     }
 
@@ -450,9 +459,16 @@ final class Transport implements Interceptor {
             }
             // As when OkHttp's own trust refuses it, the fallback counts as out of reach.
             fallbackTrust.warnOfFallback(fallback.host(), "Config.rootPem does not trust its certificate. Add its root");
-            throw (IOException) new SSLPeerUnverifiedException(refusal.getMessage()).initCause(refusal);
+            throw new SSLPeerUnverifiedException(refusal.getMessage());
         }
-        return chain.proceed(withUpload(chain.request()));
+        if (trusts.isEmpty()) {
+            return chain.proceed(withUpload(chain.request()));
+        }
+        Connection connection = chain.connection();
+        KeptConnections.isUsed(connection, chain.request().url());
+        okhttp3.Response response = chain.proceed(withUpload(chain.request()));
+        KeptConnections.hasAnswered(connection, chain.request().url());
+        return response;
     }
 
     /** The stage between the network interceptors and OkHttp's own exchange. */
@@ -496,16 +512,14 @@ final class Transport implements Interceptor {
     }
 
     private okhttp3.Response sendByLarkwire(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
-        if (owner.client().mode() == Mode.OFF && owner.eligibility().takes(chain.request()) && canBeLeft(chain.request())
-                && owner.eligibility().pinnerSuffices(chain, client)) {
+        owner.eligibility().check(chain, client);
+        if (owner.client().mode() == Mode.OFF && canBeLeft(chain.request()) && owner.eligibility().pinnerSuffices(chain, client)) {
+            if (!owner.eligibility().lists(chain.request().url())) {
+                owner.hosts().checkNotForeign(chain, cancellation);
+            }
             throw new Objection(Cause.INVALID_REQUEST, "the client's mode is OFF");
         }
-        owner.eligibility().check(chain, client);
-        if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && canBeLeft(chain.request())
-                && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
-            reachOrFallBack(owner, chain.request().url());
-        }
-        EdgeConnection connection = EdgeConnection.open(owner, chain, client, cancellation);
+        EdgeConnection connection = connectToEdge(chain, owner);
         writes.becomeOurs();
         if (Upload.isNeededFor(body) && (upload == null || !upload.standsFor(body))) {
             upload = new Upload(body, cancellation);
@@ -515,6 +529,24 @@ final class Transport implements Interceptor {
                 chain, withUpload(chain.request()), client.networkInterceptors(), connection, last -> send(exchange, last));
         followUp = exchange.followUp(response.code());
         return response;
+    }
+
+    /** The client has yet to be given the request, so it cannot record a failure by itself. */
+    private EdgeConnection connectToEdge(Chain chain, LarkwireInterceptor owner) throws IOException, Objection {
+        okhttp3.Request request = chain.request();
+        long began = System.nanoTime();
+        try {
+            if (way == Way.EDGES_IF_REACHABLE && owner.fallback() != null && canBeLeft(request)
+                    && owner.eligibility().allowsFallback(chain, client, owner.fallback().host())) {
+                reachOrFallBack(owner, request.url());
+            }
+            return EdgeConnection.open(owner, chain, client, cancellation);
+        } catch (LarkwireException failure) {
+            RequestException outcome = failure.reported();
+            Cause cause = outcome instanceof RequestException.NotProcessed ? ((RequestException.NotProcessed) outcome).getKind() : null;
+            owner.client().recordUnsent(request.method(), Exchange.urlOf(request), (System.nanoTime() - began) / 1_000_000, cause);
+            throw failure;
+        }
     }
 
     /** Whether OkHttp could send it with no risk of a second run, a leak or a wrong order. */

@@ -72,6 +72,8 @@ final class Writes implements CallRecord {
     private boolean wasMovedUnseen;
     /** An interceptor has shown a handle that an earlier call may have paid with. */
     private boolean hasSeenUsedHandle;
+    /** An edge has turned away a key that the app chose, and so has not said whether an earlier call paid with it. */
+    private boolean isKeyUnchecked;
     /** A duplex body has had its turn. Nothing keeps what it wrote, so a second could send only the rest. */
     private boolean hasStreamed;
     /** The first try of the app's own body, if that is one-shot. An interceptor's wrapper would read its source again. */
@@ -174,6 +176,7 @@ final class Writes implements CallRecord {
                 Writes.this.status = status;
                 lastStatus = status;
                 refusals++;
+                isKeyUnchecked |= key != null && handle == null;
                 moved = handle != null ? sent : null;
                 refused = sent;
                 // A token request must not take the key with the place.
@@ -512,7 +515,7 @@ final class Writes implements CallRecord {
     }
 
     private boolean isUnprocessed() {
-        return mayHaveRun == 0 && !isResumed() && !hasSeenUsedHandle;
+        return mayHaveRun == 0 && !isResumed() && !hasSeenUsedHandle && !isKeyUnchecked;
     }
 
     /** It is asked when the app reads a failure. An interceptor may have kept that while a later attempt ran. */
