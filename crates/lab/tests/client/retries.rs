@@ -495,3 +495,14 @@ async fn a_stated_silence_ends_a_read_a_payment_and_a_download() {
         assert!((2..5).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_grpc_payment_has_a_payments_deadline_whoever_draws_its_key() {
+    let world = World::new(1, |_, _| std::future::pending());
+    let mut request = unkeyed_post();
+    request.headers_mut().insert("content-type", "application/grpc".parse().unwrap());
+    request.extensions_mut().insert(larkwire::client::Keyed);
+    let began = Instant::now();
+    world.phone().client.send(request).await.unwrap_err();
+    assert!((75..80).contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
+}

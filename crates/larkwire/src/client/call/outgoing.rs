@@ -70,11 +70,11 @@ impl Outgoing {
         if options.is_streaming {
             head.headers.insert(STREAM, FLAG);
         }
+        let has_key = options.is_keyed || options.prepared.is_some() || head.headers.contains_key(KEY);
         let timeouts = options.timeouts.or(routes.context().timeouts).unwrap_or_else(|| {
             options.controls.stream_limit = Some(timeouts::STREAM);
-            timeouts::default_for(&head.headers)
+            timeouts::default_for(&head.headers, has_key)
         });
-        let has_key = options.is_keyed || options.prepared.is_some() || head.headers.contains_key(KEY);
         if routes.context().has_edges && (head.method.is_safe() || has_key) {
             options.controls.sick_notice = Some(Arc::default());
         }
