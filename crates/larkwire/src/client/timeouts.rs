@@ -28,8 +28,9 @@ mod tests {
 
     #[test]
     fn an_event_stream_gets_its_long_limit_wherever_accept_lists_it() {
-        let limit =
-            |accept: &str| default_for(&HeaderMap::from_iter([(ACCEPT, accept.parse().unwrap())]), false).body_stall;
+        let limit = |accept: &str| {
+            default_for(&HeaderMap::from_iter([(ACCEPT, accept.parse().unwrap())]), false).body_stall
+        };
         for accept in
             ["text/event-stream", "application/json, text/event-stream", "*/*,Text/Event-Stream;q=0.9"]
         {

@@ -130,7 +130,7 @@ impl Operator {
         let join = async move |location: String| Growth::open(&location).await?.join([shard]).await;
         self.insist("join --replace", &shards, join).await;
         restart_edges_with(&shards).await;
-        self.end_loss().await;
+        self.end_loss(false).await;
     }
 
     /// Loses some shards at once, and follows the runbook for a region. No edge is restarted.
@@ -184,6 +184,8 @@ impl Operator {
         let shards = &listed();
         let shard = below(shards.len());
         let backup = world.ledger.back_up(shards[shard]);
+        // A host that the backup does not know may have been per user. The edges refuse it, and say to finish.
+        let must_finish = world.settings.checks_users && !payment::has_shared_key();
         sleep(up_to(10_000)).await;
         note!(WORLD, "kills the edges, to restore shard {shard}");
         for edge in &world.edges {
@@ -201,11 +203,11 @@ impl Operator {
         self.insist("identity --change", shards, announce).await;
         self.is_restoring.set(false);
         world.edges.iter().for_each(|edge| edge.is_held.set(false));
-        self.end_loss().await;
+        self.end_loss(must_finish).await;
     }
 
-    async fn end_loss(&self) {
-        if one_in(2) {
+    async fn end_loss(&self, must_finish: bool) {
+        if one_in(2) || must_finish {
             sleep(up_to(10_000)).await;
             self.accept_loss().await;
             world().ledger.has_open_loss.set(false);

@@ -17,7 +17,7 @@ pub(super) use self::app::{buy, meddle, must_pay, pay_for_proofs};
 pub(crate) use self::app::{prove_handlers, resume_all};
 pub(crate) use self::till::{Finding, export, has_charged, look_up, settle};
 use crate::world::call::Answer;
-use crate::world::settings::PER_USER_HOST;
+use crate::world::settings::{PER_USER_HOST, SHARED_HOST};
 use crate::world::users::Login;
 use crate::world::{Open, world};
 
@@ -77,4 +77,10 @@ fn purchase_with(key: &Key) -> Option<Rc<Purchase>> {
 pub(crate) fn subject_of(key: &Key) -> Rc<str> {
     purchase_with(key)
         .map_or_else(|| format!("key {}", key.text().escape_ascii()).into(), |it| it.subject.clone())
+}
+
+/// Whether the ledger is sure to have a key of the host whose keys are shared.
+pub(crate) fn has_shared_key() -> bool {
+    let is_kept = |it: &Purchase| it.charge.borrow().is_some() && it.made >= world().ledger.lost_until.get();
+    world().records.payments.purchases.borrow().iter().any(|it| it.host == SHARED_HOST && is_kept(it))
 }
