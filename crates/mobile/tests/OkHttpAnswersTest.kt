@@ -49,10 +49,12 @@ suspend fun answersThroughOkHttp() {
             fetch(post("/open/fail/$it"))
         }
     }
+    // The edge holds any other write's success until its response has ended.
+    fun streamed(path: String, size: Int) = upload(path, size).header("larkwire-stream", "?1").build()
     for (size in listOf(14, 200_000)) {
         for (action in listOf("quiet", "cut-later")) {
-            test("a POST of $size bytes has its status although its answer is $action") { name ->
-                val call = ours { callTimeout(10, TimeUnit.SECONDS) }.newCall(upload("/open/$action/$name", size).build())
+            test("a declared stream of $size bytes has its status although its answer is $action") { name ->
+                val call = ours { callTimeout(10, TimeUnit.SECONDS) }.newCall(streamed("/open/$action/$name", size))
                 assertEquals(200, call.execute().use { it.code() })
                 release(name)
                 assertNotNull(shared.metrics(call))
@@ -60,9 +62,14 @@ suspend fun answersThroughOkHttp() {
         }
     }
     test("an answer that is cut is an error for its reader") { name ->
-        val response = ours().newCall(upload("/open/cut-later/$name", 200_000).build()).execute()
+        val response = ours().newCall(streamed("/open/cut-later/$name", 200_000)).execute()
         release(name)
         assertFailsWith<IOException> { response.body()!!.string() }
+    }
+    test("a POST whose success is cut is never shown as one") { name ->
+        release(name)
+        val ending = runCatching { ours().fetch(upload("/open/cut-later/$name", 200_000)).take(3) }
+        if (ending.isSuccess) assertEquals("502", ending.getOrNull()) else doubtOf { ending.getOrThrow() }
     }
     for (action in listOf("events", "lines", "quiet-unsized")) {
         test("closing a POST's declared stream of $action ends it at the backend") { name ->
