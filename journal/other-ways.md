@@ -18,7 +18,7 @@ route's settings apart with no `..`. Every say adds the other route's guards.
 | --- | --- | --- |
 | Does another host's route give its terms for payments? | No, the request gets the safer of both. | Yes, as after a rewrite. A backend may tell hosts apart, and that host's `backend_deduplicates` or `refused_statuses` would then run another handler twice. The same holds for `/pay.json`, and for a pool that only a canary shares. |
 | Does a catch-all only add guards? | Yes, except for the twin's cache. | No exception. With `user` on `/`, a public route that rewrites to `/` would store each user's pages. |
-| Under whose name is an owner's payment settled? | The owner's. | The request's route's. No sweep looks under that name, and a bar on the owner's voids would miss it. |
+| Under whose name is an owner's payment settled? | The owner's, if both routes send the same headers. Otherwise its own route's, which must then state that `settle_path`. | Always its own: no sweep looks under a route with no `settle_path`. Always the owner's, as the first version had it: that asked another tenant (F3360). |
 | When are routes combined? | At the first request with each combination, once for each worker. `--check` tries one path for each pair of routes. | All at the start. Odd paths can bring any set of routes together. |
 | A `user` with no `audience` | The settings are refused, unless they have `any_audience`. | Refusing each token that has `aud`, as RFC 7519 says. It needs no setting, but an upgrade would pass `--check` and then refuse every user. `audience = "*"` would do the same to an edge that goes back. |
 | A form's `_method` | A scanner in bounded memory, which takes more for the field than any framework does. | A library's strict parser, which skips what a lenient backend reads. Reading only whole bodies, since any client can declare a stream. |

@@ -11,3 +11,5 @@ refused, and a stream breaks off before the field is whole, since a client can d
 
 **Test.** `crates/edge/tests/it/other_ways.rs`: `methods_apply_to_the_method_that_a_body_names` and
 `a_streamed_form_breaks_off_before_a_method_that_is_not_allowed`. `form.rs` has unit tests and a fuzz target.
+
+[F3361](bug-F3361-json-with-a-coding.md) and [F3367](bug-F3367-gzipped-form.md) changed how a coded body is read.

@@ -10,3 +10,5 @@ damaged.
 **Cost.** An issuer that serves an empty set by mistake locks its users out until it serves a good one.
 
 **Test.** `crates/edge/tests/it/key_sets.rs`: `an_empty_set_admits_nobody`.
+
+[F3363](bug-F3363-only-an-encryption-key.md) widened this to every well-formed set.

@@ -59,7 +59,8 @@ pub(crate) struct Json {
 }
 
 impl Form {
-    /// `None` if no framework takes a body with these lines of `content-type` for a form. Some unpack one that `is_coded`.
+    /// `None` if no framework takes a body with these lines of `content-type` for a form. Some unpack one that `is_coded`
+    /// in a way that the edge cannot, and others ignore the coding.
     pub(crate) fn of(types: &[&[u8]], is_coded: bool) -> Result<Option<Self>, Overridden> {
         let text = types.join(&b',');
         let lower = text.to_ascii_lowercase();
@@ -76,7 +77,8 @@ impl Form {
                 Self::of_parts(&text)
             }
             _ if !is_one_type => Err(Overridden),
-            [_, _, true] => Ok((!is_coded).then(|| Self::Json(Json::default()))),
+            [_, _, true] if ["utf-16", "utf-32", "utf-7"].into_iter().any(has) => Err(Overridden),
+            [_, _, true] => Ok(Some(Self::Json(Json::default()))),
             _ if is_coded => Err(Overridden),
             [true, _, _] => Ok(Some(Self::Pairs(Pairs::default()))),
             [false, true, _] => Self::of_parts(&text),
@@ -262,9 +264,10 @@ impl Json {
         if let [b'"', b'_' | b'\\', ..] = self.member[..]
             && let Some(colon) = memchr(b':', &self.member)
             && text(&self.member[..colon]).is_ok_and(|name| name == "_method")
-            && let Ok(method) = text(&self.member[colon + 1..])
         {
-            require(allows(&method))?;
+            let value = &self.member[colon + 1..];
+            // Some take a list's first item.
+            require(!value.starts_with(b"[") && text(value).ok().is_none_or(|method| allows(&method)))?;
         }
         self.member.clear();
         Ok(())
@@ -342,6 +345,7 @@ mod tests {
             "multipart/form-data",
             "multipart/form-data; boundary=a; boundary=b",
             "multipart/form-data; x=boundary; y=a; boundary=b",
+            "application/json; charset=UTF-16LE",
             "application/json, application/x-www-form-urlencoded",
         ] {
             assert!(!passes(media_type, ""), "{media_type}");
@@ -352,9 +356,11 @@ mod tests {
 
     #[test]
     fn only_the_outermost_member_of_json_names_a_method() {
-        for body in
-            [r#"{"_method":"DELETE"}"#, r#"{"a": [1, {"b": "\"}"}], "\u005fmethod" : "delete", "c": 1}"#]
-        {
+        for body in [
+            r#"{"_method":"DELETE"}"#,
+            r#"{"_method":["DELETE"]}"#,
+            r#"{"a": [1, {"b": "\"}"}], "\u005fmethod" : "delete", "c": 1}"#,
+        ] {
             assert!(!passes("application/json", body), "{body}");
         }
         for body in

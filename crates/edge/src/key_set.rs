@@ -40,7 +40,7 @@ struct Written {
 }
 
 impl KeySet {
-    /// Skips the keys that cannot be used (section 5), and fails if none is left. A set that lists none is valid, and admits nobody.
+    /// Skips the keys that cannot be used (section 5). A set with none left is valid, and admits nobody.
     pub(crate) fn parse(text: Bytes) -> Result<Self, BoxError> {
         let set: Written = serde_json::from_str(str::from_utf8(&text)?.trim_start_matches('\u{feff}'))?;
         let mut keys = Vec::new();
@@ -56,11 +56,15 @@ impl KeySet {
                 }
             }
         }
-        if keys.is_empty() && !set.keys.is_empty() {
-            skipped.push("it must hold public keys that are meant for signatures".into());
-            return Err(skipped.join("; ").into());
-        }
         Ok(Self { keys, skipped, text })
+    }
+
+    /// For settings that are being loaded: fails if all of its keys for signatures have been skipped.
+    pub(crate) fn usable(self) -> Result<Self, BoxError> {
+        if self.keys.is_empty() && !self.skipped.is_empty() {
+            return Err(self.skipped.join("; ").into());
+        }
+        Ok(self)
     }
 
     pub(crate) fn has(&self, id: &str) -> bool {

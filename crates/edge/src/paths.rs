@@ -34,7 +34,7 @@ pub(crate) fn other_readings(path: &[u8]) -> Option<Vec<Vec<u8>>> {
 }
 
 /// What each habit of one server makes of the path, if it changes it.
-fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 8] {
+fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 10] {
     let decoded = match percent_encoding::percent_decode(path).into() {
         Cow::Owned(decoded) => Some(decoded),
         Cow::Borrowed(_) => None,
@@ -53,6 +53,11 @@ fn next_readings(path: &[u8]) -> [Option<Vec<u8>>; 8] {
         ending_at(memchr::memchr(b' ', path)),
         ending_at(memchr::memchr(b'\r', path)),
         ending_at(memchr::memchr(b'\n', path)),
+        // Some split that line at any white space, of ASCII or of Latin-1.
+        ending_at(path.iter().position(u8::is_ascii_whitespace)),
+        ending_at(
+            path.iter().position(|&byte| char::from(byte).is_whitespace() || (0x1c..=0x1f).contains(&byte)),
+        ),
     ]
 }
 

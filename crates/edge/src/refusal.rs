@@ -57,7 +57,7 @@ refusals! {
     CLOSED_PATH: Invalid, 403, "closed_path", "A backend may take this path for one that a route has closed.";
     BAD_ADDRESS: Invalid, 403, "bad_address", "This route takes no requests from this address. This attempt was not processed.";
     WRONG_METHOD: Invalid, 405, "wrong_method", "This route does not take this method, or one that the request names in its place. This attempt was not processed.";
-    UNCLEAR_FORM: Invalid, 415, "unclear_form", "This route has `methods`, so it must read a form's `_method`. Send the form with one content-type, one boundary if it is multipart, and no content-encoding. This attempt was not processed.";
+    UNCLEAR_FORM: Invalid, 415, "unclear_form", "This route has `methods`, so it must read a form's `_method`. Send the form with one content-type, one boundary if it is multipart, and no content-encoding but gzip. Send JSON as UTF-8. This attempt was not processed.";
     BAD_ORIGIN: Invalid, 403, "bad_origin", "This route lets no page of this origin call it.";
     NO_KEY: Invalid, 400, "no_key", "This route requires an idempotency-key header, such as a random UUID. Keep it for retries.";
     BAD_KEY: Invalid, 400, "bad_key", "Send one idempotency-key of 16 to 255 bytes, such as a random UUID. Only a host that keeps keys for each user takes shorter ones.";

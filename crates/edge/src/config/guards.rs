@@ -42,7 +42,9 @@ impl Source<'_> {
         let loaded = match &source {
             source::Source::File(_) => {
                 let path = Spanned::new(place.clone(), PathBuf::from(user.jwks.as_ref()));
-                let read = |path: &_| KeySet::parse(followed_file::read(path, key_set::MOST_BYTES)?.into());
+                let read = |path: &_| {
+                    KeySet::parse(followed_file::read(path, key_set::MOST_BYTES)?.into())?.usable()
+                };
                 let read_at = Instant::now();
                 Some((Arc::new(self.read(&path, read)?), read_at))
             }

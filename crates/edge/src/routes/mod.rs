@@ -151,9 +151,11 @@ impl Routes {
     /// `chosen`, under the rules of the other routes that have a say.
     fn combine(&self, chosen: &Route, choice: &table::Choice) -> Route {
         let mut route = chosen.alone();
+        let mut settles_as_owner = false;
         for &(id, say) in &choice.others {
             let other = &self.all[id];
             route.rules.meet(&other.rules, say, &mut Changed::default());
+            settles_as_owner |= say == Say::Owner && route.rules.asks_as(&other.rules);
             route.gates.extend_from_slice(&other.gates);
             if route.users.is_none() {
                 route.users.clone_from(&other.users);
@@ -161,12 +163,12 @@ impl Routes {
         }
         if let Some(&(id, Say::Owner)) = choice.others.first()
             && route.rules.payments.settle_path.is_some()
+            && settles_as_owner
         {
             let owner = &self.all[id];
             let mut settling = route.alone();
             settling.rules.host.clone_from(&owner.rules.host);
             settling.rules.path.clone_from(&owner.rules.path);
-            settling.steps.clone_from(&owner.steps);
             route.settled_by = Some(Arc::new(settling));
         }
         route
@@ -281,7 +283,7 @@ impl Route {
     }
 
     /// The route of a payment whose head is ready for its backend. Claims are swept and voids are believed by a route's
-    /// name. So if it has another route's `settle_path`, it has that route's name, and asks with that route's headers.
+    /// name. So if it has another route's `settle_path`, and asks as that route does, it has that route's name.
     pub(crate) fn for_payments(self: &Arc<Self>) -> &Arc<Self> {
         self.settled_by.as_ref().unwrap_or(self)
     }

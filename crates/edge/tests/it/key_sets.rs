@@ -118,7 +118,7 @@ async fn unknown_keys_cause_few_reads_and_a_bad_set_replaces_no_good_one() {
     let issuer = Issuer::start(Some(set_of(&[&known])));
     let began = std::time::Instant::now();
     let (site, settings) = issuer.site().await;
-    *issuer.set.lock() = Some(r#"{"keys": [{"kty": "RSA"}]}"#.into());
+    *issuer.set.lock() = Some(r#"{"keys": [{"kty": "#.into());
     for _ in 0..200 {
         assert_eq!(stranger.visit(&site).await.status, 401);
     }
@@ -223,6 +223,16 @@ async fn an_empty_set_admits_nobody() {
     site.edge.reload(&config(site.folder.path(), &settings)).unwrap();
     assert_eq!(last.visit(&site).await.status, 401);
     site.metric("larkwire_jwks_failing 0").await;
+}
+
+#[tokio::test]
+async fn the_last_signing_key_can_be_revoked_beside_keys_of_other_kinds() {
+    for other in [json!({"kty": "RSA", "use": "enc"}), json!({"kty": "EC", "crv": "P-521"})] {
+        let last = Signer::new("last");
+        let (site, _) = with_file(&last).await;
+        std::fs::write(site.folder.path().join("keys.json"), json!({"keys": [other]}).to_string()).unwrap();
+        comes_to(401, &last, &site).await;
+    }
 }
 
 /// A renewal installs the settings of the last reload again, as this does.

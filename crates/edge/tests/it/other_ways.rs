@@ -76,21 +76,29 @@ async fn a_rewritten_payment_has_the_terms_of_its_handlers_route() {
 async fn a_rewritten_payment_is_settled_only_if_its_handlers_route_settles() {
     let rules = "path = '/v1'\nrewrite_prefix = '/'\nsettle_path = '/settle'\n\
         [[route]]\npath = '/old'\n\
-        [[route]]\npath = '/new'\nsettle_path = '/ask'\nrequest_headers.set.x-tenant = 'new'";
+        [[route]]\npath = '/new'\nsettle_path = '/ask'\n\
+        [[route]]\npath = '/other'\nsettle_path = '/ask'\nrequest_headers.set.x-tenant = 'other'\n\
+        [[route]]\npath = '/eu'\nrewrite_prefix = '/new'\nsettle_path = '/ask'\nrequest_headers.set.x-tenant = 'eu'";
     let (site, mut backend) = Site::with_mock(rules).await;
-    let old = site.send(pay("/v1/old"));
-    drop(backend.next().await);
-    tokio::select! {
-        answer = old => assert_eq!(answer.unwrap().status, 502),
-        question = backend.next() => panic!("{:?}", question.lines()),
+    for path in ["/v1/old", "/v1/other"] {
+        let answer = site.send(pay(path));
+        drop(backend.next().await);
+        tokio::select! {
+            answer = answer => assert_eq!(answer.unwrap().status, 502),
+            question = backend.next() => panic!("{:?}", question.lines()),
+        }
     }
-    let _new = site.send(pay("/v1/new"));
-    let mut forward = backend.next().await;
-    forward.body().await;
-    drop(forward);
-    let question = backend.next().await;
-    assert_eq!(question.lines()[0], "POST /ask HTTP/1.1");
-    assert_eq!(sent(&question, "x-tenant"), ["new"]);
+    for (path, tenant) in [("/v1/new", &[][..]), ("/eu", &["eu"])] {
+        let (site, mut backend) = Site::with_mock(rules).await;
+        let _paying = site.send(pay(path));
+        let mut forward = backend.next().await;
+        assert_eq!(sent(&forward, "x-tenant"), tenant);
+        forward.body().await;
+        drop(forward);
+        let question = backend.next().await;
+        assert_eq!(question.lines()[0], "POST /ask HTTP/1.1");
+        assert_eq!(sent(&question, "x-tenant"), tenant);
+    }
 }
 
 #[test]
@@ -194,7 +202,16 @@ async fn another_routes_edits_leave_the_edges_own_headers() {
 #[tokio::test]
 async fn a_path_that_is_another_routes_if_it_ends_at_a_space_or_a_line_break_is_refused() {
     let (site, _backend) = with_passwords(&format!("[[route]]\npath = '/admin'\n{PRIVATE}")).await;
-    for path in ["/admin%20HTTP/1.0%0d%0ax:", "/admin%0dx", "/admin%0Ax", "/admin%2520x", "/%0aadmin%20x"] {
+    for path in [
+        "/admin%20HTTP/1.0%0d%0ax:",
+        "/admin%0dx",
+        "/admin%09x",
+        "/admin%1cx",
+        "/admin%a0x",
+        "/admin%0Ax",
+        "/admin%2520x",
+        "/%0aadmin%20x",
+    ] {
         assert_eq!(site.ask(get(path)).await.gist(), (400, Some(Invalid)), "{path}");
     }
     assert_eq!(site.ask(get("/my%20files/a%20b%0d%0a%3F.txt")).await.status, 200);
@@ -221,9 +238,35 @@ async fn methods_apply_to_the_method_that_a_body_names() {
             }
         }
     }
-    let packed = [("content-type", "application/x-www-form-urlencoded"), ("content-encoding", "gzip")];
+    let packed = [("content-type", "application/x-www-form-urlencoded"), ("content-encoding", "br")];
     assert_eq!(site.ask(request("POST", "/", &packed, "packed")).await.gist(), (415, Some(Invalid)));
     assert_eq!(backend.requests(), 8);
+}
+
+#[tokio::test]
+async fn a_body_with_a_coding_is_judged_both_as_it_is_and_unpacked() {
+    let gzip = |text: &str| {
+        let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::best());
+        std::io::Write::write_all(&mut encoder, text.as_bytes()).unwrap();
+        encoder.finish().unwrap()
+    };
+    let (site, _backend) = with_passwords("methods = ['POST']").await;
+    let (form, json) = ("application/x-www-form-urlencoded", "application/json");
+    let numbers = String::from_iter((0..20_000).map(|number| format!("a={number}&")));
+    for (media_type, body, status) in [
+        (form, gzip(&numbers), 200),
+        (form, gzip(&format!("{numbers}_method=DELETE")), 405),
+        (form, [gzip("tip=2&_me"), gzip("thod=DELETE")].concat(), 405),
+        (form, [gzip("_method=DELETE"), b"and what is no gzip".into()].concat(), 405),
+        (form, gzip(&"a".repeat(4 << 20)), 415),
+        (json, gzip(r#"{"_method":"DELETE"}"#), 405),
+        (json, r#"{"_method":"DELETE"}"#.into(), 405),
+    ] {
+        let headers = [("content-type", media_type), ("content-encoding", "gzip")];
+        let length = body.len();
+        let answer = site.ask(request("POST", "/", &headers, bytes::Bytes::from(body))).await;
+        assert_eq!(answer.status, status, "{media_type} of {length} bytes");
+    }
 }
 
 #[tokio::test]

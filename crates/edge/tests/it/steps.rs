@@ -672,6 +672,7 @@ fn a_bad_step_is_refused_with_its_line_and_cause() {
         ("request_headers = { set = { a = \"b\\r\\nc: d\" } }", "line break"),
         ("request_headers = { set = { a = '${remote_addr}' } }", "no variable"),
         ("request_headers = { set = { a = '${header.X-Real-IP}' } }", "takes out of every request"),
+        ("request_headers = { set = { a = '${header.via}' } }", "or adds to it"),
         ("request_headers = { set = { a = '1', A = '2' } }", "twice"),
         ("request_headers = { set_on_success = { a = '1' } }", "only a response"),
         ("response_headers = { remove = ['larkwire-verdict'] }", "edge's own"),

@@ -27,6 +27,18 @@ macro_rules! set {
 }
 
 impl RouteSettings {
+    /// Whether a question about a payment has the same headers on both routes. Those may choose a tenant, so an answer to
+    /// another route's question proves nothing otherwise.
+    pub(crate) fn asks_as(&self, other: &Self) -> bool {
+        let headers = |it: &Self| {
+            format!(
+                "{:?}",
+                (&it.steps.request_headers, it.user.as_ref().and_then(|user| user.header.as_ref()))
+            )
+        };
+        headers(self) == headers(other)
+    }
+
     /// Makes these the settings of a request in which `other` has a `say`. An owner must come before any lookalike.
     ///
     /// Guards are not merged, since each counts and verifies for itself: the request passes both routes' gates.
@@ -79,6 +91,8 @@ impl RouteSettings {
         if let Some(keys) = api_keys {
             add_missing(&mut self.payments.credential_headers, &[keys.header()]);
         }
+        let settles_alike = self.payments.settle_path == payments.settle_path
+            && self.payments.settle_is_grpc == payments.settle_is_grpc;
         match say {
             Say::Guard => return,
             Say::Twin => {
@@ -87,7 +101,12 @@ impl RouteSettings {
                 }
                 return;
             }
-            Say::Owner => self.payments.adopt(payments, changed),
+            Say::Owner => {
+                self.payments.adopt(payments, changed);
+                if !self.asks_as(other) && !settles_alike {
+                    self.payments.settle_path = None;
+                }
+            }
             Say::Lookalike => self.payments.restrict(payments, changed),
         }
         self.caching.restrict(caching, changed);

@@ -112,8 +112,8 @@ impl StepSettings {
             return Err(("request_headers", "only a response has `set_on_success`"));
         }
         let mut quoted = self.request_headers.iter().flat_map(|edits| edits.quoted());
-        if quoted.any(|name| headers::stops_in_request(name.as_bytes())) {
-            let cause = "a variable names a header that the edge takes out of every request, such as `x-forwarded-for`, \
+        if quoted.any(|name| name == "via" || headers::stops_in_request(name.as_bytes())) {
+            let cause = "a variable names a header that the edge takes out of every request or adds to it, such as `x-forwarded-for`, \
                          `x-real-ip` or `host`: write `${client_ip}` or `${host}`, or the value itself";
             return Err(("request_headers", cause));
         }
