@@ -7,7 +7,7 @@ use super::{Header, Session, Store, new_run};
 use crate::charter::Membership;
 use crate::{Error, record};
 
-/// Three heartbeats. No recovery is over sooner, so after a shorter one the edge saves itself the round trip.
+/// Three heartbeats. After a shorter one the edge saves itself the round trip, and declares any loss that it finds.
 const ABSENCE: Duration = Duration::from_secs(3);
 
 impl Session {
