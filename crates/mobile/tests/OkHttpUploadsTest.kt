@@ -5,6 +5,7 @@ import java.net.InetAddress
 import java.net.ProtocolException
 import java.net.ServerSocket
 import java.util.concurrent.TimeUnit
+import java.util.concurrent.CompletableFuture
 import kotlin.test.assertEquals
 import kotlin.test.assertFailsWith
 import kotlin.test.assertIs
@@ -57,11 +58,18 @@ private class FirstPart : RequestBody() {
 private fun againAt(path: String) = again { it.newBuilder().url(edge + path).build() }
 
 suspend fun uploadsThroughOkHttp() {
-    for (action in listOf("early", "early-unsized", "early-long", "early-events", "early-lines")) {
+    for (action in listOf("early", "early-unsized", "early-long", "early-events")) {
         test("an upload is whole although its $action answer is closed") { name ->
             assertEquals(202, ours().newCall(upload("/open/$action/$name", SIZE).build()).execute().use { it.code() })
             assertEquals(SIZE, untilCount(name))
         }
+    }
+    test("an upload is whole although its early answer never ends, and so is held by the edge") { name ->
+        val call = ours { readTimeout(0, TimeUnit.SECONDS) }.newCall(upload("/open/early-lines/$name", SIZE).build())
+        val status = CompletableFuture.supplyAsync { runCatching { call.execute().use { it.code() } }.getOrNull() }
+        assertEquals(SIZE, untilCount(name))
+        call.cancel()
+        assertNull(status.get())
     }
     test("an early answer is read as its backend wrote it") { name ->
         val long = ours().newCall(upload("/open/early-long/$name", SIZE).build()).execute()
