@@ -140,6 +140,7 @@ They have a ★ in the tables below.
 | [proof-of-not-running](proof-of-not-running.md) | How can the edge know that a backend never ran a payment? |
 | [early-responses](early-responses.md) | What becomes of an upload that is answered before its end? |
 | [whole-writes](whole-writes.md) | How does a write reach its backend whole? |
+| [whole-successes](whole-successes.md) | When may a client be told that its write has succeeded? |
 | [http2-neighbours](http2-neighbours.md) | Which requests may share an HTTP/2 connection, and how is a dead one found? |
 | [http2-windows](http2-windows.md) | How does each stream get a window of its own size? |
 | [cache](cache.md) | What may be shared, and on which libraries? |

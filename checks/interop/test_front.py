@@ -114,6 +114,6 @@ def test_a_phone_of_0_5_0_is_refused_through_nginx_and_served_directly(rig: Rig,
 def test_a_cut_response_with_no_length_is_not_whole_through_nginx(rig: Rig, backend: Backend) -> None:
     port = nginx(rig, rig.edge(backend.server_port), backend)
     for version in "--http1.1", "--http2":
-        whole, cut = (curl(rig, port, path, version) for path in ("/whole", "/cut"))
+        whole, cut = (curl(rig, port, path, version, "--fail") for path in ("/whole", "/cut"))
         assert (whole.returncode, len(whole.stdout)) == (0, 100_000)
         assert cut.returncode != 0, version
