@@ -31,7 +31,7 @@ fn a_closing_connection_answers_ever_more_seldom_and_only_at_its_own_address() {
     }
     assert!((2..=11).contains(&rig.packets.len()));
     for packet in &rig.packets {
-        assert!(packet.space == Data && matches!(packet.frames[..], [ApplicationClose(77, _)]));
+        assert!(packet.space == Data && matches!(packet.frames[..], [Ack { .. }, ApplicationClose(77, _)]));
         assert_eq!(packet.sent.destination, rig.peer.address);
     }
     rig.wait(ms(1000));

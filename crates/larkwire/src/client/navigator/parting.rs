@@ -54,6 +54,8 @@ pub(super) struct Parting {
 
 struct Silence {
     began: Instant,
+    /// It was the main link when another edge answered. Otherwise one dial may have got through a gap in a tunnel.
+    has_failed: bool,
     is_rebound: bool,
     round: Round,
     /// In how many rounds other edges have answered, since this one last did.
@@ -80,7 +82,7 @@ impl Parting {
             link,
             suspicion: None,
             main_pinged_at: None,
-            silence: has_failed.then(|| Silence::new(board, link)),
+            silence: has_failed.then(|| Silence::new(board, link, true)),
             may_be_cut: has_failed && board.transport(link) == Transport::Quic,
         }
     }
@@ -132,7 +134,7 @@ impl Parting {
         {
             board.abandon(link);
             main.offer(board, successor);
-            self.silence = Some(Silence::new(board, link));
+            self.silence = Some(Silence::new(board, link, false));
         }
         let Some(silence) = &mut self.silence else { return ControlFlow::Continue(()) };
         let own = board.target(link).address;
@@ -204,7 +206,7 @@ pub(super) fn on_closed_port(board: &mut Board, edge: SocketAddr) {
 }
 
 impl Silence {
-    fn new(board: &Board, link: LinkId) -> Self {
+    fn new(board: &Board, link: LinkId, has_failed: bool) -> Self {
         let now = board.now;
         let hearing = board.vitals(link).hearing;
         let silent_for = hearing.silent_for(now);
@@ -212,11 +214,12 @@ impl Silence {
         let in_reach_since = if follows_a_tunnel { now } else { now - silent_for };
         Self {
             began: now,
+            has_failed,
             is_rebound: false,
             round: Round { began: now, ends: now, own_answers: false, others_answer: false },
             rounds_alone: 0,
             witness: 0,
-            in_reach: Some((in_reach_since, now)),
+            in_reach: has_failed.then_some((in_reach_since, now)),
             excused_until: if hearing.transport == Transport::Tcp && follows_a_tunnel {
                 now + silent_for
             } else {
@@ -234,7 +237,9 @@ impl Silence {
         // Where UDP is blocked no probe is answered, and a TCP link that works has to speak for the network.
         let main_answers = main.map(|main| board.vitals(main).hearing).is_some_and(|main| {
             main.answered_at > self.round.began
-                || ((main.transport == Transport::Tcp || !is_quic) && !main.is_unanswered(now))
+                || (self.has_failed
+                    && (main.transport == Transport::Tcp || !is_quic)
+                    && !main.is_unanswered(now))
         });
         let others_answer = (self.round.others_answer || main_answers) && now >= self.excused_until;
         // A TCP connection cannot follow a new address, so a live edge would not save it.
