@@ -25,7 +25,7 @@ Both now store a *provisional* entry, which serves only the requests that had co
 
 After a late write the next fetch is conditional. While writes run it is not, because two writes in one second can leave one `last-modified`, or one of nginx's tags.
 
-**How long.** No finite time covers every late write, and an endless one lets a stranger take tiles out for good ([F933](bugs/bug-F933-write-outlives-its-504.md)). An hour was chosen, without a measurement of real queues. Names share 2^18 buckets, so the table never forgets: more writes only make more names count. An heir gets it as 32 KiB of bits.
+**How long.** No finite time covers every late write, and an endless one lets a stranger take tiles out for good ([F933](bugs/bug-F933-write-outlives-its-504.md)). An hour was chosen, without a measurement of real queues. The latest names are known one by one, and earlier ones by 2^18 shared buckets, so the table never forgets. Buckets alone were tried first, and cost other tiles their hits (F3366). An heir gets the buckets as 32 KiB of bits.
 
 **Cancelled streams.** Any stranger can cancel a stream before the origin refuses it. Counting that would bring [F1164](bugs/bug-F1164-cancelled-stream-bars-a-url.md) back on every tile server. So it counts only on a route whose origin has accepted a write, and for a minute. What remains: a route's very first write, if it is a stream, is cancelled and still takes effect.
 
@@ -35,7 +35,7 @@ An entry stored under one list of ignored parameters was out of reach under anot
 
 ## A pool's name stood for its origin
 
-Putting the backends into the key would empty the cache at every deployment. The key has what the pool *sends*, which is `host` and `server_name`. A loan also needs one backend's URL or file in common, which a rollout keeps and a staging origin does not.
+Putting the backends into the key would empty the cache at every deployment. The key has what the pool *sends*, which is `host` and `server_name`. A loan also needs one present backend in common, which a rollout keeps and a staging origin does not.
 
 ## Not done
 

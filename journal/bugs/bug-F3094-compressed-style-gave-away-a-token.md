@@ -4,7 +4,7 @@ The reading of the project's own records found it. The manual stated it as a lim
 
 **Cause.** The search for an ignored parameter's value read the stored bytes as they were, and skipped short values.
 
-**Fix.** The body is decoded first, and is not stored if that fails. The search is for the value's four longest runs of letters and digits, which no escaping of URLs, JSON or HTML changes. A short value is sought as `name=value`. Refusing all coded bodies was simpler, but most vector tiles come gzipped.
+**Fix.** The body is decoded first, and is not stored if that fails. The search is for four of the value's runs of letters and digits, in their order, which no escaping of URLs, JSON or HTML changes. A short value is sought as `name=value`. Refusing all coded bodies was simpler, but most vector tiles come gzipped.
 
 **Test.** `cache_terms::a_token_is_found_in_a_body_that_is_escaped_or_compressed`.
 

@@ -21,7 +21,7 @@ use super::health::Backend;
 use super::lineup::Lineup;
 use super::upstream::{Limits, Slot, Upstream};
 use super::usage::{Places, Usage};
-use crate::config::PoolSettings;
+use crate::config::{Address, PoolSettings};
 use crate::head::Head;
 use crate::refusal::Refusal;
 
@@ -105,6 +105,17 @@ impl Pool {
     /// Whether none of its backends is expected to answer.
     pub(super) fn is_sick(&self) -> bool {
         self.lineup.load().upstreams().all(|upstream| upstream.backend.condition().is_gone())
+    }
+
+    /// Shows each of its present backends to `visit`, by the name that it was found under, or else by its address.
+    pub(crate) fn visit_names(&self, mut visit: impl FnMut(&str)) {
+        for upstream in self.lineup.load().upstreams() {
+            let endpoint = &upstream.backend.dialer.endpoint;
+            match endpoint.address {
+                Address::Tcp(_) => visit(endpoint.authority.as_str()),
+                Address::Unix(_) => visit(&upstream.backend.name),
+            }
+        }
     }
 
     pub(crate) fn has_healthy(&self) -> bool {

@@ -1,7 +1,5 @@
 //! Whether a response may repeat its caller's own value of an ignored parameter, as a map's style does in its tiles' URLs.
 
-use std::cmp::Reverse;
-
 use memchr::memmem;
 use percent_encoding::percent_decode;
 
@@ -13,8 +11,10 @@ use crate::payments::coding;
 
 /// Less may stand in a response by chance, so a shorter value counts only behind its name.
 const LEAST_SECRET_BYTES: usize = 8;
-/// How many of a value's runs are looked for, so that no request sets the number of searches.
-const MOST_RUNS: usize = 4;
+/// How many of a value's pieces are looked for, so that no request sets the cost of a search.
+const MOST_PIECES: usize = 7;
+/// Of the signs between two runs of letters and digits, once they are escaped.
+const MOST_ESCAPED_BYTES: usize = 24;
 
 /// Also if the body cannot be decoded to at most `most_bytes`.
 pub(super) fn may_echo(entry: &Entry, request: &Head, rules: &CacheSettings, most_bytes: usize) -> bool {
@@ -31,24 +31,46 @@ pub(super) fn may_echo(entry: &Entry, request: &Head, rules: &CacheSettings, mos
     secrets.any(|secret| entry.values().chain([&body[..]]).any(|text| secret.is_in(text)))
 }
 
-/// The pieces of a value that all stand in a text that has it.
+/// A part of a value, as runs of letters and digits that take turns with runs of other signs.
+///
+/// URLs, JSON and HTML each escape other signs, and none escapes a letter or a digit.
 struct Secret(Vec<Vec<u8>>);
 
 impl Secret {
-    /// URLs, JSON and HTML each escape other signs, and none escapes a letter or a digit. So it takes the runs of those.
     fn of(pair: &[u8]) -> Option<Self> {
         let value = pair.splitn(2, |&byte| byte == b'=').nth(1).filter(|value| !value.is_empty())?;
         let value = Vec::from_iter(percent_decode(value));
-        let mut runs = Vec::from_iter(value.split(|byte| !byte.is_ascii_alphanumeric()).map(<[u8]>::to_vec));
-        runs.sort_by_key(|run| Reverse(run.len()));
-        runs.truncate(MOST_RUNS);
-        if runs.iter().map(Vec::len).sum::<usize>() >= LEAST_SECRET_BYTES {
-            return Some(Self(runs));
-        }
-        Some(Self(vec![if value.len() >= LEAST_SECRET_BYTES { value } else { pair.to_vec() }]))
+        let start = value.iter().position(u8::is_ascii_alphanumeric).unwrap_or(0);
+        let end = value.iter().rposition(u8::is_ascii_alphanumeric).map_or(0, |last| last + 1);
+        let is_alike = |a: &u8, b: &u8| a.is_ascii_alphanumeric() == b.is_ascii_alphanumeric();
+        let pieces = Vec::from_iter(value[start..end].chunk_by(is_alike));
+        let letters = |part: &&[&[u8]]| part.iter().step_by(2).map(|run| run.len()).sum::<usize>();
+        let parts = pieces.windows(pieces.len().clamp(1, MOST_PIECES)).step_by(2);
+        Some(Self(match parts.max_by_key(letters) {
+            Some(part) if letters(&part) >= LEAST_SECRET_BYTES => {
+                part.iter().map(|piece| piece.to_vec()).collect()
+            }
+            _ if value.len() >= LEAST_SECRET_BYTES => vec![value],
+            _ => vec![pair.to_vec()],
+        }))
     }
 
     fn is_in(&self, text: &[u8]) -> bool {
-        self.0.iter().all(|piece| memmem::find(text, piece).is_some())
+        let (first, others) = self.0.split_first().expect("it has a piece");
+        memmem::find_iter(text, first).any(|at| {
+            let rest = &text[at + first.len()..];
+            others.chunks(2).try_fold(rest, |rest, pair| after(rest, &pair[0], &pair[1])).is_some()
+        })
     }
+}
+
+/// What is left of `text` if it begins with `signs`, as they are or escaped, and then with `run`.
+fn after<'a>(text: &'a [u8], signs: &[u8], run: &[u8]) -> Option<&'a [u8]> {
+    if let Some(rest) = text.strip_prefix(signs).and_then(|rest| rest.strip_prefix(run)) {
+        return Some(rest);
+    }
+    // A query's plus stands for a space.
+    let is_escape = |sign: &u8| b"%\\&+".contains(sign) || *sign == b' ' && signs.contains(&b'+');
+    let escape = text.iter().take(signs.len()).position(is_escape)?;
+    (escape + 1..=MOST_ESCAPED_BYTES).find_map(|at| text.get(at..)?.strip_prefix(run))
 }

@@ -85,3 +85,23 @@ impl Reached {
         self.routes.iter().any(|route| route.takes_writes.load(Relaxed))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use http::Method;
+
+    use super::*;
+    use crate::head::Head;
+
+    #[test]
+    fn a_write_that_no_cached_route_covers_reaches_nothing_and_so_crowds_out_no_change() {
+        let routes =
+            ["path = '/t'\ncache = true", "path = '/rides'"].map(|text| toml::from_str(text).unwrap());
+        let reach = Reach::default();
+        reach.set_routes(routes.iter());
+        for (path, names) in [("/t/1", 1), ("/T//1", 1), ("/rides/1", 0), ("/tiles", 0)] {
+            let head = Head::bare(Method::PUT, format!("https://a.test{path}").parse().unwrap());
+            assert_eq!(reach.of(&Url::of(&head), &CacheSettings::default()).names.len(), names, "{path}");
+        }
+    }
+}

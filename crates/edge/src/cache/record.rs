@@ -87,9 +87,19 @@ pub(super) struct Handover {
     pub(super) lists_all_outdated: bool,
     #[prost(message, repeated, tag = "3")]
     pub(super) areas: Vec<AreaRecord>,
-    /// See [`super::unsettled`].
-    #[prost(bytes, tag = "4")]
-    pub(super) unsettled: Vec<u8>,
+    #[prost(message, required, tag = "4")]
+    pub(super) unsettled: UnsettledRecord,
+}
+
+/// See [`super::unsettled`].
+#[derive(Clone, Message)]
+pub(super) struct UnsettledRecord {
+    /// One for each bucket, up to the last that is unsettled.
+    #[prost(bytes, tag = "1")]
+    pub(super) bits: Vec<u8>,
+    /// Until the last of them is settled.
+    #[prost(uint64, tag = "2")]
+    pub(super) for_us: u64,
 }
 
 #[derive(Clone, Message)]

@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout};
 use super::Cache;
 use super::areas::{Areas, Snapshot};
 use super::key::{Key, Name, Scope};
-use super::record::{Handover, Preface, Record, ScopeRecord};
+use super::record::{Handover, Preface, Record, ScopeRecord, UnsettledRecord};
 use super::store::{Bar, Store};
 use crate::config::Config;
 
@@ -64,9 +64,10 @@ impl Cache {
 
     /// From now on it serves nothing that it has stored, and starts no write on a cached route that has had none. Returns a [`Handover`].
     pub(crate) fn freeze(&self) -> Vec<u8> {
-        let unsettled = self.store.freeze();
+        self.store.freeze();
+        let unsettled = self.store.unsettled();
         let mut handover = self.writes.freeze();
-        if handover.encoded_len() + unsettled.len() > MOST_HANDOVER_BYTES {
+        if handover.encoded_len() + unsettled.encoded_len() > MOST_HANDOVER_BYTES {
             handover = Handover::default();
         }
         Handover { unsettled, ..handover }.encode_to_vec()
@@ -75,6 +76,17 @@ impl Cache {
     /// Starts no write on any cached route, and waits for the open ones to end.
     pub(crate) async fn end_cached_writes(&self) {
         self.writes.end_cached().await;
+    }
+
+    /// The writes that may yet take effect, for the new edge. It is empty if there are none.
+    pub(crate) fn late_writes(&self) -> Vec<u8> {
+        self.store.unsettled().encode_to_vec()
+    }
+
+    pub(crate) fn adopt_late_writes(&self, record: &[u8]) {
+        if !record.is_empty() {
+            self.store.adopt_unsettled(&UnsettledRecord::decode(record).unwrap_or_default());
+        }
     }
 
     /// Removes what the old edge has removed since its snapshot began.

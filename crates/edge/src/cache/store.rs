@@ -21,7 +21,7 @@ use super::index::{Index, Listing, Resource};
 use super::key::{Key, Name, Scope, Vary};
 use super::purges::{Pending, Purge, Purges, Scopes};
 use super::reach::Reach;
-use super::record::{ChangesRecord, Record};
+use super::record::{ChangesRecord, Record, UnsettledRecord};
 use super::rights::{Barred, Ending, Hold, Rights, Source};
 use super::room::Room;
 use crate::head::Head;
@@ -255,15 +255,18 @@ impl Store {
         Bar { store: self.clone(), covers, hides_changes }
     }
 
-    /// For an edge that hears of no purge or write any more. Returns what is [unsettled](super::unsettled).
-    pub(super) fn freeze(&self) -> Vec<u8> {
+    /// For an edge that hears of no purge or write any more.
+    pub(super) fn freeze(&self) {
         self.rights.lock().begin_bar(&(Arc::new(|_: &Name| true) as Barred));
         // The process soon ends, so nothing sweeps.
         self.purge(vec![Scope::everything()]);
+    }
+
+    pub(super) fn unsettled(&self) -> UnsettledRecord {
         self.rights.lock().unsettled.record(Instant::now())
     }
 
-    pub(super) fn adopt_unsettled(&self, record: &[u8]) {
+    pub(super) fn adopt_unsettled(&self, record: &UnsettledRecord) {
         self.rights.lock().unsettled.adopt(record, Instant::now());
     }
 

@@ -137,6 +137,7 @@ impl Drop for Write {
         }
         let reached = self.target.reached();
         let unsettled_for = match self.effect {
+            _ if !self.target.rules.cache => None,
             Effect::Late => Some(LATE),
             Effect::Cancelled if reached.takes_writes() => Some(CANCELLED),
             Effect::Cancelled | Effect::Over | Effect::Refused => None,

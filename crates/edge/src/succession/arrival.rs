@@ -175,6 +175,7 @@ pub(super) fn pulse(parts: &Parts) -> Pulse {
         shards_up: parts.payments.ledger.shards_available(),
         is_paying: parts.payments.terms.is_paying(),
         has_payments: !parts.payments.is_idle(),
+        late_writes: Vec::new(),
     }
 }
 

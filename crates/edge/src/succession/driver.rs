@@ -152,7 +152,10 @@ impl Succession {
         old.silent_ticks = 0;
         match note {
             Ok(Note::Step(step)) => self.events.extend(Signal::try_from(step.signal).map(Event::FromOld)),
-            Ok(Note::Pulse(pulse)) => old.has_payments = pulse.has_payments,
+            Ok(Note::Pulse(pulse)) => {
+                old.has_payments = pulse.has_payments;
+                self.edge.parts.cache.adopt_late_writes(&pulse.late_writes);
+            }
             Ok(_) => {}
             Err(_) => {
                 self.old = None;
@@ -218,6 +221,9 @@ impl Succession {
                 self.old.iter().for_each(|old| old.link.signal(signal, Vec::new()));
             }
             Action::TellNew(signal) => {
+                if signal == Signal::WritesEnded {
+                    self.tell_of_late_writes();
+                }
                 self.new.iter().for_each(|new| new.link.signal(signal, self.cache.clone()))
             }
             Action::Offer => {
@@ -279,6 +285,19 @@ impl Succession {
             Action::DropOutdated | Action::BarWrittenRoutes | Action::Serve | Action::StartOver => {
                 unreachable!("{action:?} once the edge has served")
             }
+        }
+    }
+
+    /// To be called before the new edge lifts its bars: as this one's cached writes end, and as it hangs up.
+    fn tell_of_late_writes(&self) {
+        let parts = &self.edge.parts;
+        let late_writes = parts.cache.late_writes();
+        if let Some(new) = &self.new
+            && !late_writes.is_empty()
+        {
+            let mut pulse = pulse(parts);
+            pulse.late_writes = late_writes;
+            new.link.sure_pulse(pulse);
         }
     }
 
@@ -367,6 +386,12 @@ impl Succession {
         let writing = parts.cache.write_snapshot(snapshot.into());
         self.after(None, writing);
         Ok(())
+    }
+}
+
+impl Drop for Succession {
+    fn drop(&mut self) {
+        self.tell_of_late_writes();
     }
 }
 

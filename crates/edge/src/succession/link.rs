@@ -103,6 +103,11 @@ impl Link {
     }
 
     /// So does this.
+    pub(super) fn sure_pulse(&self, pulse: Pulse) {
+        _ = self.write(&Note::Pulse(pulse).to_bytes(), &[]);
+    }
+
+    /// And this.
     pub(crate) fn refuse(&self, cause: &str) {
         _ = self.write(&Note::Refused(cause.into()).to_bytes(), &[]);
     }

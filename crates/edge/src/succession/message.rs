@@ -127,6 +127,9 @@ pub(crate) struct Pulse {
     /// Whether it has a payment whose outcome the ledger lacks.
     #[prost(bool, tag = "3")]
     pub(crate) has_payments: bool,
+    /// Once an old edge's writes have ended, those that may yet take effect, in the cache's own form.
+    #[prost(bytes, tag = "4")]
+    pub(crate) late_writes: Vec<u8>,
 }
 
 impl Note {

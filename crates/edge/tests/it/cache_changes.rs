@@ -93,7 +93,7 @@ async fn a_cancelled_stream_may_take_effect_at_an_origin_that_has_accepted_a_wri
 async fn a_new_edge_shares_its_fetches_while_the_old_one_may_write_and_knows_what_may_yet_take_effect() {
     let mut rig = Rig::start().await;
     rig.forward(request("PUT", "/late", &[], "new"), &response(202, "x: y", "")).await;
-    let _open = rig.0.open(request("PUT", "/open", &[], "new"));
+    let open = rig.0.send(request("PUT", "/open", &[], "new"));
     let write = rig.1.next().await;
     let old_phone = rig.0.phone.clone();
     let old = rig.take_over().await;
@@ -110,7 +110,8 @@ async fn a_new_edge_shares_its_fetches_while_the_old_one_may_write_and_knows_wha
         assert_eq!(answer.await.unwrap().body, "new");
     }
 
-    write.respond(DONE).await;
+    write.respond(response(202, "x: y", "")).await;
+    assert_eq!(open.await.unwrap().status, 202);
     drop(old_phone);
     old.drain().await;
     eventually("the end of the bar", async || {
@@ -124,6 +125,7 @@ async fn a_new_edge_shares_its_fetches_while_the_old_one_may_write_and_knows_wha
     })
     .await;
     revalidates(&mut rig, "/late").await;
+    revalidates(&mut rig, "/open").await;
 }
 
 #[tokio::test]

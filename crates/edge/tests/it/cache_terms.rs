@@ -150,6 +150,8 @@ async fn a_token_is_found_in_a_body_that_is_escaped_or_compressed() {
         rig.miss(&format!("/style?access_token={token}"), &[], PUBLIC, body).await;
     }
     rig.miss("/style", &[], PUBLIC, "with no token").await;
+    rig.miss("/dated?sku=2026.10.20", &[], PUBLIC, "Tue, 20 Oct 2026 10:20:00 GMT").await;
+    rig.hit("/dated", &[]).await;
 
     for (path, coding, text, is_shared) in [
         ("/a", "gzip", "/t?access_token=anns-secret", false),

@@ -205,6 +205,29 @@ async fn an_owner_whose_pool_leads_elsewhere_lends_nothing() {
     lends_nothing_under(&city, &settings.replace(&city.origin.url, &staging.url)).await;
 }
 
+#[tokio::test]
+async fn nor_does_one_whose_pool_names_another_host() {
+    let mut city = City::start(&[1, 1], "cache = true").await;
+    city.borrowed("/before").await;
+    let settings = city.settings(&city.edges[1]);
+    lends_nothing_under(&city, &settings.replace("[[route]]", "host = 'staging.test'\n[[route]]")).await;
+}
+
+#[tokio::test]
+async fn nor_does_one_whose_file_of_backends_has_the_same_name_and_lists_others() {
+    let mut city = City::start(&[1, 1], "cache = true").await;
+    city.borrowed("/before").await;
+    let staging = Origin::start();
+    let listed = format!("backends = {:?}", [&city.origin.url]);
+    let [own, owners] =
+        [0, 1].map(|edge| city.settings(&city.edges[edge]).replace(&listed, "backends_file = 'list'"));
+    for (site, origin) in city.edges.iter().zip([&city.origin, &staging]) {
+        fs::write(site.folder.path().join("list"), &origin.url).unwrap();
+    }
+    city.edges[0].edge.reload(&config(city.edges[0].folder.path(), &own)).unwrap();
+    lends_nothing_under(&city, &owners).await;
+}
+
 /// Gives edge 1 other `settings`, and has edge 0 ask for new tiles.
 async fn lends_nothing_under(city: &City, settings: &str) {
     let owner = &city.edges[1];

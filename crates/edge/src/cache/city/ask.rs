@@ -38,7 +38,7 @@ pub(super) struct Ask {
     /// The name of the coding that its client is to get, if any.
     #[prost(string, tag = "10")]
     pub(super) coding: String,
-    /// A hash of each backend that its pool's settings name. An owner whose pool has none of them lends nothing.
+    /// The hashes of some of its pool's backends. An owner whose pool has none of them lends nothing.
     #[prost(fixed64, repeated, tag = "11")]
     pub(super) backends: Vec<u64>,
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::ask::{Ask, MOST_BYTES};
 use super::loan::{Loan, UNSENT, after_waits};
 use super::roll::Then;
-use super::{BEAT, Origin, TOKEN, View};
+use super::{BEAT, Origin, TOKEN, View, backend_marks};
 use crate::backend::{Call, Delivery, Destination, Pool, Upload, Usage};
 use crate::cache::entry::Entry;
 use crate::cache::fetch::may_widen;
@@ -37,6 +37,8 @@ use crate::spool::Share;
 const ACCEPT_LIMIT: Duration = Duration::from_millis(100);
 /// So is one that has accepted, and then misses this many beats.
 const MISSED_BEATS: u32 = 3;
+/// How many of its pool's backends an ask names.
+const NAMED_BACKENDS: usize = 32;
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// Two machines' clocks run at speeds that differ by less than one part in this many.
 const CLOCK_PARTS: u32 = 1000;
@@ -100,7 +102,8 @@ impl Cache {
         ask.route = route.rules.name();
         ask.resource = ticket.key().parts().0.into();
         ask.unchanged_for_us = (unchanged_for - unchanged_for / CLOCK_PARTS).as_micros() as u64;
-        ask.backends = view.backends_of(route).into();
+        ask.backends = backend_marks(&route.pool);
+        ask.backends.truncate(NAMED_BACKENDS);
         ask.coding = coding.map_or("", Coding::name).into();
 
         let toward = Toward { view: &view, place, route };

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout};
 
 use super::ask::{Ask, MOST_BYTES};
 use super::loan::{Loan, UNSENT, WAIT};
-use super::{BEAT, Origin, TOKEN};
+use super::{BEAT, Origin, TOKEN, backend_marks};
 use crate::cache::entry::Entry;
 use crate::cache::fetch::Fetch;
 use crate::cache::key::Key;
@@ -85,8 +85,7 @@ impl Cache {
             Cache::covers(&head, route) && Key::new(&head, route).parts().0 == ask.resource
         };
         let route = routes.into_iter().find(is_same)?;
-        let view = self.city.views[self.worker].load_full()?;
-        let backends = view.backends_of(&route);
+        let backends = backend_marks(&route.pool);
         if !ask.backends.iter().any(|backend| backends.binary_search(backend).is_ok()) {
             return None;
         }

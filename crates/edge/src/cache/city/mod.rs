@@ -11,7 +11,6 @@ mod lend;
 mod loan;
 mod roll;
 
-use std::collections::HashMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -31,9 +30,8 @@ use super::entry::Entry;
 use super::key::{Key, stable_hash};
 use super::room::Room;
 use crate::backend::{Backends, Pool, Usage};
-use crate::config::{Config, Fleet, PoolConfig};
+use crate::config::{Config, Fleet};
 use crate::metrics::{BackendMeters, Snapshot};
-use crate::routes::Route;
 
 /// In a neighbour's request: the fleet's token.
 const TOKEN: &str = "larkwire-neighbour";
@@ -68,8 +66,6 @@ struct View {
     fleet: Fleet,
     roll: Mutex<Roll>,
     ways: Vec<(Arc<Pool>, Arc<Usage>)>,
-    /// The [marks](backend_marks) of each pool of origins.
-    origins: Arc<HashMap<String, Vec<u64>>>,
 }
 
 impl City {
@@ -149,38 +145,25 @@ impl City {
                 Err(error) => tracing::warn!(%neighbour, error, "cannot share the cache with this edge"),
             }
         }
-        let origins = config.pools.iter().map(|(name, pool)| (name.clone(), backend_marks(pool)));
-        let origins = Arc::new(HashMap::from_iter(origins));
         let own = config.listed_as().to_string();
         for (worker, view) in self.views.iter().enumerate() {
             let roll = Roll::new(&own, reached.iter().map(|(name, _)| name.as_str()));
             let pools = reached.iter().map(|(_, pools)| &pools[worker]);
             let ways = pools.map(|pool| (pool.clone(), pool.usage(String::new()))).collect();
-            view.store(Some(Arc::new(View {
-                fleet: fleet.clone(),
-                roll: roll.into(),
-                ways,
-                origins: origins.clone(),
-            })));
+            view.store(Some(Arc::new(View { fleet: fleet.clone(), roll: roll.into(), ways })));
         }
     }
 }
 
-/// A hash of each backend, and of the file that lists them, in order. Two edges' pools that share one have one origin.
-fn backend_marks(pool: &PoolConfig) -> Vec<u64> {
-    let listed = pool.file.iter().flat_map(|file| &file.backends);
-    let urls = pool.settings.backends.iter().flatten().chain(listed).map(ToString::to_string);
-    let files = pool.settings.backends_file.iter().map(|path| path.as_ref().display().to_string());
-    let mut marks = Vec::from_iter(urls.chain(files).map(|text| stable_hash(text.as_bytes())));
+/// A hash of each of the pool's present backends, in order. Two edges' pools that share one have one origin.
+fn backend_marks(pool: &Pool) -> Vec<u64> {
+    let mut marks = Vec::new();
+    pool.visit_names(|name| marks.push(stable_hash(name.as_bytes())));
     marks.sort_unstable();
     marks
 }
 
 impl View {
-    fn backends_of(&self, route: &Route) -> &[u64] {
-        self.origins.get(&route.pool.name).map_or(&[], Vec::as_slice)
-    }
-
     fn owner_of(&self, key: &Key) -> Option<usize> {
         self.roll.lock().owner(key.parts().0)
     }

@@ -68,7 +68,11 @@ impl Line {
             Ok(row) if !row.contains('\0') => row,
             _ => return Err("it is not UTF-8 text: save the list as that".into()),
         };
-        let (number, prefix, host) = match words(row)[..] {
+        let mut words = words(row);
+        if !has_failed_number(&words) {
+            words.truncate(words.iter().position(|word| word.starts_with('#')).unwrap_or(words.len()));
+        }
+        let (number, prefix, host) = match words[..] {
             [] => return Ok(None),
             [first, second, ..] if second.eq_ignore_ascii_case("prefix") && first.parse::<u64>().is_err() => {
                 return Ok(None);
@@ -99,14 +103,16 @@ fn words(row: &str) -> Vec<&str> {
     });
     let words =
         cells.map(|cell| cell.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(cell));
-    words.filter(|word| !word.is_empty()).take_while(|word| !begins_comment(word)).collect()
+    words.filter(|word| !word.is_empty()).collect()
 }
 
-/// What a spreadsheet writes for a formula that has failed, such as `#VALUE!` or `#N/A`, does not.
-fn begins_comment(word: &str) -> bool {
-    let is_error =
-        word == "#N/A" || word.ends_with(['!', '?']) && word.len() > 3 && word == word.to_uppercase();
-    word.starts_with('#') && !is_error
+/// Whether a line's number is what a spreadsheet writes for a formula that has failed, such as `#VALUE!` or `#NV`.
+fn has_failed_number(words: &[&str]) -> bool {
+    let ([number, prefix] | [number, prefix, _]) = words else { return false };
+    number.starts_with('#')
+        && number.chars().any(char::is_uppercase)
+        && !number.chars().any(char::is_lowercase)
+        && prefix.starts_with('/')
 }
 
 /// A star at the start of a segment, or at the end, was meant as a wildcard.
@@ -194,7 +200,7 @@ mod tests {
                 let prefix = if parting.trim().is_empty() { prefix.clone() } else { format!("\"{prefix}\"") };
                 let host =
                     host.as_ref().map(|host| format!("{}.:443", host.to_uppercase())).unwrap_or_default();
-                let remark = ["", " ", " # why, and when"].choose(random).unwrap();
+                let remark = ["", " ", " # why, and when", " #URGENT!"].choose(random).unwrap();
                 rows.push(format!("{number}{parting}{prefix}{parting}{host}{remark}"));
             }
             let list = List::parse(rows.join(end).as_bytes());
@@ -213,6 +219,7 @@ mod tests {
                 "7 https://a/b",
                 "#VALUE! /a",
                 "#N/A /a",
+                "#NV /a",
             ];
             let place = random.random_range(1..=rows.len());
             rows.insert(place, bad.choose(random).unwrap().to_string());
