@@ -60,7 +60,7 @@ STAGES = [
     Stage(
         "known-bugs",
         "checks/known-bugs/run.py",
-        ("install", "build", "build-release", "build-bindings"),
+        ("install", "build", "build-release", "build-released", "build-bindings"),
         own_cores=6,
     ),
     Stage(

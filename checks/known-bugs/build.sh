@@ -6,6 +6,7 @@ cd "$(dirname "$0")/../.."
 
 program() {
     cargo build --quiet --locked --release --package larkwire-cli --features saved-tickets
+    checks/interop/build-released.sh target/interop/released >/dev/null
 }
 
 apps() {

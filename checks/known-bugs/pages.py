@@ -24,17 +24,19 @@ def by_rank(bugs: list[Bug]) -> dict[str, list[Bug]]:
 
 
 def readme_section(bugs: list[Bug]) -> str:
-    """It names the bugs of the worst rank, and links the rest."""
-    worst = [bug for bug in bugs if bug.rank == 1]
-    if worst:
-        text = "These can lose data or give a wrong answer:\n\n"
-        text += "".join(f"- {bug.what} ({bug.name})\n" for bug in worst) + "\n"
-    else:
-        text = "No bug that loses data or gives a wrong answer is known to be open.\n"
-    return (
-        text
-        + f"[Known issues](docs/reference/known-issues.md) lists all {len(bugs)} open bugs, with advice and their tests.\n"
+    """It has a line for each bug. Those of every rank but the worst are folded away."""
+    text = (
+        f"{len(bugs)} bugs are open. [Known issues](docs/reference/known-issues.md) has advice and a test for each.\n"
     )
+    for title, members in by_rank(bugs).items():
+        lines = "".join(f"- {bug.what} ({bug.name})\n" for bug in members)
+        if title == RANKS[1]:
+            text += (
+                f"\n**{len(members)} can lose data, run something twice, answer wrongly or open a hole:**\n\n{lines}"
+            )
+        else:
+            text += f"\n<details>\n<summary>{title} ({len(members)})</summary>\n\n{lines}\n</details>\n"
+    return text
 
 
 def full_list(bugs: list[Bug]) -> str:

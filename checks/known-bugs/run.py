@@ -2,7 +2,7 @@
 """Runs the case of each open bug, which is expected to fail. It needs root, and build.sh to have run.
 
 A steady case that passes, or cannot run, fails the run. An unsteady case is only reported, whatever it does.
-$LARKWIRE, $PROGRAMS and $BINDINGS name other builds.
+$LARKWIRE, $LARKWIRE_0_5_0, $PROGRAMS and $BINDINGS name other builds.
 """
 
 import argparse
@@ -49,10 +49,12 @@ def environment() -> dict[str, str]:
         "LARKWIRE": str(ROOT / "target/release/larkwire"),
         "PROGRAMS": str(ROOT / "target/debug"),
         "BINDINGS": str(ROOT / "target/ci/generated"),
+        "LARKWIRE_0_5_0": str(ROOT / "target/interop/released/23a23d1e/larkwire"),
         **{name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")},
         # Its Python has gRPC and Hypercorn.
         "PATH": f"{ROOT}/target/interop/venv/bin:{os.environ['PATH']}",
         "PEERS": str(ROOT / "target/known-bugs/peers/bin"),
+        "PYTHONPATH": str(CASES),
         "PYTHONDONTWRITEBYTECODE": "1",
         "PYTHONUNBUFFERED": "1",
     }
@@ -139,10 +141,13 @@ def main() -> None:
     outcomes = []
     try:
         slowest_first = sorted(bugs, key=lambda bug: -bug.seconds)
-        cases = [(bug, case) for bug in slowest_first for case in (bug.steady if options.steady else bug.cases)]
-        for played in as_completed([pool.submit(player.play, bug, case) for bug, case in cases]):
-            outcomes.append(outcome := played.result())
-            print(f"{outcome}\n{outcome.output}" if options.verbose else outcome, flush=True)
+        steady = [(bug, case) for bug in slowest_first for case in bug.steady]
+        unsteady = [(bug, case) for bug in slowest_first for case in bug.unsteady if not options.steady]
+        # Many unsteady cases load the machine, so they follow those that can fail the run.
+        for cases in (steady, unsteady):
+            for played in as_completed([pool.submit(player.play, bug, case) for bug, case in cases]):
+                outcomes.append(outcome := played.result())
+                print(f"{outcome}\n{outcome.output}" if options.verbose else outcome, flush=True)
     finally:
         player.is_stopped = True
         pool.shutdown(cancel_futures=True)

@@ -727,6 +727,37 @@ fn payments_are_prompt_from_the_start_of_ten_times_the_peak() {
 }
 
 #[test]
+#[should_panic(expected = "known bug F3181")]
+fn most_rides_are_answered_at_ten_times_the_peak() {
+    let trouble = Trouble::Flood(10.0);
+    let plot = Plot { slowness: 5.0, load: 1.0, stubborn: 0.0, bulk_bytes: 50_000, trouble, ends: 33.0 };
+    let model = Model::run(plot, Xoshiro256PlusPlus::seed_from_u64(0));
+    let rides = Vec::from_iter(model.waits.iter().filter(|(kind, ..)| *kind == Kind::Ride));
+    let failed = rides.iter().filter(|(.., wait)| wait.is_infinite()).count();
+    assert!(3 * failed < rides.len(), "known bug F3181: {failed} of {} rides fail", rides.len());
+}
+
+#[test]
+#[should_panic(expected = "known bug F3182")]
+fn tiles_catch_up_after_a_lost_worker_and_a_stall() {
+    let trouble = Trouble::LossAndStall(1.5);
+    let plot = Plot { slowness: 5.0, load: 0.8, stubborn: 0.0, bulk_bytes: 50_000, trouble, ends: 33.0 };
+    let model = Model::run(plot, Xoshiro256PlusPlus::seed_from_u64(0));
+    let wait = model.p99(&[Kind::Tile], TROUBLE_BEGINS + 3.5..model.plot.ends);
+    assert!(wait <= 3.0, "known bug F3182: {wait:.1} s");
+}
+
+#[test]
+#[should_panic(expected = "known bug F3180")]
+fn calm_returns_within_five_seconds_of_a_storm_of_retries() {
+    let trouble = Trouble::Flood(5.0);
+    let plot = Plot { slowness: 5.0, load: 0.8, stubborn: 1.0, bulk_bytes: 50_000, trouble, ends: 13.0 };
+    let model = Model::run(plot, Xoshiro256PlusPlus::seed_from_u64(0));
+    let after = model.last_ration - model.plot.ends;
+    assert!(after <= 5.0, "known bug F3180: {after:.1} s");
+}
+
+#[test]
 fn tiles_recover_when_every_phone_retries_at_once() {
     for model in runs_of(|plot| plot.stubborn == 1.0 && plot.load >= 0.65) {
         let calm = model.calm();

@@ -1,0 +1,1 @@
+"""What the cases of one part share, on top of the rig."""
