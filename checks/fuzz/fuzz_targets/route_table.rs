@@ -7,12 +7,14 @@
 mod paths;
 #[path = "../../../crates/edge/src/routes/properties.rs"]
 mod properties;
-#[path = "../../../crates/edge/src/routes/table.rs"]
+#[path = "../../../crates/edge/src/config/table.rs"]
 mod table;
 #[path = "../../../crates/edge/src/config/template.rs"]
 mod template;
 
 mod config {
+    pub(crate) use crate::table;
+
     #[derive(Clone, Debug, PartialEq)]
     pub struct Hosts(pub String);
 

@@ -64,6 +64,22 @@ pub(crate) fn update(fields: &mut Vec<Field>, news: &[Field]) {
     }
 }
 
+/// The content codings of a response's body, such as gzip.
+pub(crate) fn codings(fields: &(impl Fields + ?Sized)) -> impl Iterator<Item = &[u8]> {
+    fields
+        .list("content-encoding")
+        .filter(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity"))
+}
+
+pub(crate) fn is_coded(fields: &(impl Fields + ?Sized)) -> bool {
+    codings(fields).next().is_some()
+}
+
+/// The time in a field that holds one date.
+pub(crate) fn date(value: &[u8]) -> Option<std::time::SystemTime> {
+    httpdate::parse_http_date(str::from_utf8(value).ok()?).ok()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

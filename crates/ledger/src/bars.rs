@@ -7,21 +7,16 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use crate::clock::View;
-use crate::driver::IfLate;
-use crate::hash::hash;
+use crate::hash::{hash, short_hash};
 use crate::key::KeyId;
-use crate::settling::short_hash;
-use crate::shards::Stores;
-use crate::store::{Day, KeyOp, Op, Page, Table};
-use crate::{Error, Ledger};
+use crate::store::{Day, KeyOp, Op};
 
 /// The first half of each address. The second holds a hash of the route, a serial number, and a bit for a lifting.
 const TAG: u128 = 0xffff_fffe << 64;
 const LIFTED: u128 = 1;
 /// The same for an allowance. The second half hashes the route and the ledger's identity.
 const ALLOWED: u128 = 0xffff_fffd << 64;
-const ADDRESSES: RangeInclusive<KeyId> = address(ALLOWED)..=address(TAG | u64::MAX as u128);
+pub(crate) const ADDRESSES: RangeInclusive<KeyId> = address(ALLOWED)..=address(TAG | u64::MAX as u128);
 
 /// The bars, liftings and allowances that have been seen.
 #[derive(Default)]
@@ -43,12 +38,16 @@ impl Bars {
         self.known.contains(&u128::from_be_bytes(allowance(route, era).0))
     }
 
+    pub(crate) fn note_read(&mut self, shard: usize) {
+        self.read_shards.insert(shard);
+    }
+
     pub(crate) fn has_read(&self, shard: usize) -> bool {
         self.read_shards.contains(&shard)
     }
 
     /// The writes that give a shard which has `held` all that is known.
-    fn lacking(&self, held: &BTreeSet<KeyId>) -> Vec<Op> {
+    pub(crate) fn lacking(&self, held: &BTreeSet<KeyId>) -> Vec<Op> {
         self.known.iter().copied().map(address).filter(|known| !held.contains(known)).map(write).collect()
     }
 
@@ -95,46 +94,6 @@ pub(crate) fn write(address: KeyId) -> Op {
 
 pub(crate) fn allowance(route: &str, era: i64) -> KeyId {
     address(ALLOWED | u128::from(short_hash("allowance", [route.as_bytes(), &era.to_be_bytes()])))
-}
-
-/// Has an edge learn what one shard has, and give it what it lacks. Returns the view of the first reading.
-pub(crate) async fn read(ledger: &Ledger, shard: usize) -> Result<View, Error> {
-    let driver = &ledger.shards.drivers[shard];
-    driver.check()?;
-    let mut held = BTreeSet::new();
-    let mut first_view = None;
-    let mut next = Some(Page::new(Table::Kept, ADDRESSES));
-    while let Some(page) = next {
-        let (view, outcome) = driver.submit(Op::Read(page.clone()), IfLate::Drop).await?;
-        first_view.get_or_insert(view);
-        let rows = outcome.into_rows()?;
-        next = page.after(&rows);
-        held.extend(rows.into_iter().map(|(address, _)| address));
-    }
-    let mut bars = ledger.bars.lock();
-    bars.learn(held.iter().copied());
-    bars.read_shards.insert(shard);
-    // A store that has yet to join must stay empty.
-    if ledger.shards.layout()?.check_place(shard).is_ok() {
-        bars.lacking(&held).into_iter().for_each(|op| driver.send(op));
-    }
-    Ok(first_view.expect("a page was read"))
-}
-
-/// What all shards have, for an operator.
-pub(crate) async fn gather(stores: &mut Stores) -> Result<Bars, Error> {
-    let mut bars = Bars::default();
-    for shard in stores.shards() {
-        let rows = stores.scan(shard, Table::Kept, ADDRESSES).await?;
-        bars.learn(rows.into_iter().map(|(address, _)| address));
-    }
-    Ok(bars)
-}
-
-/// Gives every shard what any has. A new shard needs that before its first claim.
-pub(crate) async fn share(stores: &mut Stores) -> Result<(), Error> {
-    let writes = gather(stores).await?.lacking(&BTreeSet::new());
-    stores.on_all(&writes).await.map(drop)
 }
 
 #[cfg(test)]

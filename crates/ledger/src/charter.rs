@@ -2,7 +2,7 @@
 //!
 //! Every store keeps a copy, with its own place in it. Only operators' commands change it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::history::History;
 use crate::key::KeyId;
 use crate::record::{Record, Tail};
-use crate::recovery::Recovery;
 use crate::safeguard::Safeguard;
 use crate::{Error, Key, random, signs};
 
@@ -112,6 +111,15 @@ pub(crate) enum Scope {
 pub(crate) struct Membership {
     pub(crate) index: usize,
     pub(crate) charter: Charter,
+}
+
+/// A part of the [charter](Charter). A command of 0.6.0 drops it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Recovery {
+    /// The ledger's time when a command last took in a loss or a copy, or zero.
+    pub(crate) lost_at: i64,
+    /// While a loss needs an import, the [notes](KeyId::of_host) of the hosts that have had one since.
+    pub(crate) imported: Option<BTreeSet<KeyId>>,
 }
 
 impl Record for Membership {

@@ -11,3 +11,7 @@ pub(crate) fn hash<'a>(purpose: &'a str, parts: impl IntoIterator<Item = &'a [u8
     }
     context.finish().as_ref().try_into().expect("SHA-256 gives 32 bytes")
 }
+
+pub(crate) fn short_hash<'a>(purpose: &'a str, parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
+    u64::from_be_bytes(*hash(purpose, parts).first_chunk().expect("32 bytes"))
+}

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use crate::bars::Bars;
 use crate::driver::{Driver, IfLate};
 use crate::lookup::Lookup;
-use crate::settling::Proofs;
+use crate::proof_pace::Proofs;
 use crate::shards::{Past, Shards, readings};
 use crate::store::{Op, Site};
 use crate::{Attempt, Decision, Error, Options, Origin, Payment, Reclaim, Stamp, Start, Status};

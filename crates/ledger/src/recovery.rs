@@ -2,20 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Error;
 use crate::charter::Charter;
 use crate::key::KeyId;
-
-/// A part of the [charter](Charter). A command of 0.6.0 drops it.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Recovery {
-    /// The ledger's time when a command last took in a loss or a copy, or zero.
-    pub(crate) lost_at: i64,
-    /// While a loss needs an import, the [notes](KeyId::of_host) of the hosts that have had one since.
-    pub(crate) imported: Option<BTreeSet<KeyId>>,
-}
 
 /// The hosts whose lost keys may run again, by an operator's word that nobody retries them.
 #[derive(Clone, Debug, PartialEq, Eq)]

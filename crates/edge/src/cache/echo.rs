@@ -5,9 +5,9 @@ use percent_encoding::percent_decode;
 
 use super::entry::Entry;
 use super::terms;
+use crate::coding;
 use crate::config::CacheSettings;
 use crate::head::Head;
-use crate::payments::coding;
 
 /// Less may stand in a response by chance, so a shorter value counts only behind its name.
 const LEAST_SECRET_BYTES: usize = 8;

@@ -10,14 +10,14 @@ use larkwire_runtime::{Body, message};
 use larkwire_server::ResponseHead;
 use tokio::time::Instant;
 
-use super::narrow::{narrow, opaque_tag};
 use super::packings::Packings;
-use super::policy::{Arrival, Ground, Policy, Terms, codings};
+use super::policy::{Arrival, Ground, Policy, Terms};
 use super::record::Record;
 use super::room::{Charge, Full, Room};
 use super::wish::{Extent, Wish};
-use crate::fields::{self, Fields};
+use crate::fields::{self, Fields, codings};
 use crate::head::Head;
+use crate::narrow::{narrow, opaque_tag};
 use crate::outgoing::Outgoing;
 
 /// What an entry and each of its fields take besides their text, rounded up.

@@ -16,7 +16,6 @@ use larkwire_server::{Hold, ResponseHead};
 
 use super::entry::{Entry, SharedHead};
 use super::fill::{Fill, Filled};
-use super::narrow::begins_within;
 use super::policy::{Arrival, Policy, Terms, shareable_news};
 use super::rights;
 use super::room::{Full, Room};
@@ -26,6 +25,7 @@ use super::wish::{Extent, narrows};
 use crate::backend::{Call, Delivery, Ending, Reply, ReplyBody, Upload};
 use crate::fields::Fields;
 use crate::head::{Head, Reservation};
+use crate::narrow::begins_within;
 use crate::outgoing::Outgoing;
 use crate::refusal::Refusal;
 use crate::routes::Route;

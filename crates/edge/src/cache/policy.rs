@@ -9,7 +9,7 @@ use larkwire_runtime::safeguard::Safeguard;
 use larkwire_runtime::semantics;
 
 use super::directives::{directives, seconds};
-use crate::fields::Fields;
+use crate::fields::{Fields, date, is_coded};
 
 /// With no stated lifetime, a response is fresh for this part of the time since it last changed (RFC 9111 section 4.2.2).
 const HEURISTIC_DIVISOR: u64 = 10;
@@ -170,22 +170,6 @@ pub(super) fn shareable_news(news: &[Field], terms: Terms) -> Vec<Field> {
     let is_about_caching =
         |name: &[u8]| matches!(name, b"age" | b"cache-control" | b"date" | b"expires" | b"vary");
     news.iter().filter(|field| is_marked || is_about_caching(&field.name)).cloned().collect()
-}
-
-/// The content codings of a response's body, such as gzip.
-pub(super) fn codings(fields: &(impl Fields + ?Sized)) -> impl Iterator<Item = &[u8]> {
-    fields
-        .list("content-encoding")
-        .filter(|coding| !coding.is_empty() && !coding.eq_ignore_ascii_case(b"identity"))
-}
-
-pub(super) fn is_coded(fields: &(impl Fields + ?Sized)) -> bool {
-    codings(fields).next().is_some()
-}
-
-/// The time in a field that holds one date.
-pub(super) fn date(value: &[u8]) -> Option<SystemTime> {
-    httpdate::parse_http_date(str::from_utf8(value).ok()?).ok()
 }
 
 /// Whether any of it is meant for one caller. The words count wherever they stand, so no slip in a field's syntax hides them.

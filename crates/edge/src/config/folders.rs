@@ -9,7 +9,7 @@ const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'
 impl Config {
     /// Gives a route that serves a guarded file without its guards, and the cause.
     pub(super) fn exposed_file(&self) -> Option<(usize, String)> {
-        let table = crate::routes::table_of(self);
+        let table = super::entries::table_of(self);
         let with_files =
             || self.routes.iter().enumerate().filter_map(|(id, it)| Some((id, it, it.files.as_ref()?)));
         for (_, guarded, private) in with_files().filter(|(_, route, _)| !callers(route).is_empty()) {

@@ -15,12 +15,13 @@ use ring::digest::{Context, Digest, SHA256};
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+use super::grpc;
 use super::keyed::Keyed;
 use super::name::OPERATION_HEADERS;
 use super::target::{fields, in_order_of_names, join, target};
 use super::turns::Turns;
-use super::{coding, grpc};
 use crate::buffer::SMALL_BODY_BYTES;
+use crate::coding;
 use crate::head::Head;
 use crate::refusal::Refusal;
 use crate::whole::Whole;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use serde::de::IgnoredAny;
 
-use super::coding;
 use super::turns::Lane;
+use crate::coding;
 use crate::spool::{Share, Tape};
 
 /// The most that is kept of JSON that only a close ends, and that it or a stored gRPC-Web body is decoded to.

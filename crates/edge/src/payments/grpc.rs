@@ -10,7 +10,7 @@ use http_body::Frame;
 use http_body_util::{BodyStream, StreamBody};
 use larkwire_runtime::Body;
 
-use super::coding;
+use crate::coding;
 use crate::headers::{RESULT, VOID};
 
 pub(super) const STATUS: HeaderName = HeaderName::from_static("grpc-status");

@@ -10,7 +10,8 @@ use larkwire_runtime::payment::{self, Drawn, Reading, Stamp};
 use larkwire_server::{Allowance, Hold};
 
 use super::name::OPERATION_HEADERS;
-use super::{coding, credentials, grpc};
+use super::{credentials, grpc};
+use crate::coding;
 use crate::config::host_name;
 use crate::head::Head;
 use crate::headers;

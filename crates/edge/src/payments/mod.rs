@@ -1,7 +1,6 @@
 //! Runs a keyed request at most once: claim the key, forward, store the response, and only then answer.
 
 mod canonical;
-pub(crate) mod coding;
 mod contract;
 mod credentials;
 mod document;

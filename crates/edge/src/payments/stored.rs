@@ -12,10 +12,11 @@ use larkwire_ledger::Ending;
 use larkwire_runtime::Body;
 use larkwire_runtime::payment::{VERDICT, Verdict};
 
+use super::grpc;
 use super::keyed::Keyed;
 use super::turns::Turns;
-use super::{coding, grpc};
 use crate::buffer::Buffer;
+use crate::coding;
 use crate::headers;
 use crate::refusal::{Answer, Refusal};
 

@@ -17,12 +17,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use super::document::{Document, MAX_INSPECTED_BYTES};
+use super::grpc;
 use super::marks::Marks;
 use super::stored::MAX_STORED_BYTES;
 use super::turns::Lane;
-use super::{coding, grpc};
 use crate::backend::Ending;
 use crate::buffer::Buffer;
+use crate::coding;
 use crate::config::RouteSettings;
 use crate::headers;
 use crate::progress::Progress;

@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use http::Uri;
 
-use super::table::{Choice, Fault, Say};
+use crate::config::table::{Choice, Fault, Say};
 use crate::config::{Changed, Config, ConfigError, RouteConfig, host_name};
 use crate::paths;
 use crate::refusal::Refusal;

@@ -3,7 +3,6 @@
 mod explain;
 #[cfg(test)]
 mod properties;
-mod table;
 #[cfg(test)]
 mod weakest_way;
 
@@ -17,11 +16,11 @@ use http::{HeaderName, Method};
 use larkwire_server::Allowance;
 use parking_lot::Mutex;
 
-pub(crate) use self::table::Say;
-use self::table::{Action, Entry, Fault, Table};
 use crate::admission::{self, Gate};
 use crate::backend::{Call, Delivery, Destination, Pool, Relayed, Reply, Upload, Usage};
 use crate::canary::{Choice, Split};
+use crate::config::entries::table_of;
+use crate::config::table::{self, Fault, Say, Table};
 use crate::config::{Changed, Config, Editable, PoolConfig, RouteSettings, host_name};
 use crate::head::Head;
 use crate::metrics::{Metrics, RouteMeter};
@@ -197,39 +196,6 @@ fn origin(config: &Config, pool: &Pool, rules: &RouteSettings) -> String {
         origin.extend(settings.server_name.iter().map(|name| format!(" server_name={}", **name)));
     }
     origin
-}
-
-pub(crate) fn table_of(config: &Config) -> Table {
-    let number = |pool: &String| config.pools.keys().position(|name| name == pool).expect("it was checked");
-    Table::new(config.routes.iter().enumerate().map(|(id, route)| {
-        let canaries = route.settings.canary.iter().map(|canary| canary.pool.as_ref());
-        let pools = match &route.pool {
-            Some(own) => canaries.chain([own]).map(number).collect(),
-            None => (0..config.pools.len()).collect(),
-        };
-        entry(id, &route.settings, pools)
-    }))
-}
-
-fn entry(id: usize, rules: &RouteSettings, pools: Vec<usize>) -> Entry {
-    let action = match (&rules.steps.respond, &rules.steps.rewrite_prefix) {
-        (Some(answer), _) if answer.is_error() => Action::Close,
-        (Some(_), _) => Action::Answer,
-        _ if rules.steps.files.is_some() => Action::Files,
-        (_, Some(prefix)) => Action::Rewrite(prefix.0.clone()),
-        (_, None) => Action::Forward,
-    };
-    Entry {
-        id,
-        host: rules.host.clone(),
-        path: rules.exact_path.as_deref().unwrap_or(&rules.path).clone(),
-        is_exact: rules.exact_path.is_some(),
-        action,
-        pools,
-        settle_prefix: rules.payments.settle_path.as_ref().map(|path| path.prefix().into()),
-        requires_key: rules.payments.require_key,
-        has_users: rules.user.is_some(),
-    }
 }
 
 impl From<Fault> for Refusal {

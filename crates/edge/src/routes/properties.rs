@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::table::{Action, Entry, Table};
 use crate::config::Hosts;
+use crate::config::table::{Action, Entry, Table};
 use crate::paths::rewrite;
 
 const PREFIXES: [&str; 8] = ["", "/a", "/b", "/a/b", "/b/a", "/a/b/c", "/c", "/b/c"];

@@ -4,8 +4,8 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
-use super::entry;
-use super::table::Table;
+use crate::config::entries::entry;
+use crate::config::table::Table;
 use crate::config::{Changed, RouteSettings};
 use crate::paths::{has_prefix, rewrite};
 

@@ -8,10 +8,10 @@ use larkwire_h3::Field;
 use larkwire_runtime::Body;
 
 use super::respond;
-use crate::cache;
 use crate::fields::Fields;
 use crate::folder::{File, Folder};
 use crate::head::Head;
+use crate::narrow::narrow;
 use crate::outgoing::{Outgoing, Told};
 use crate::refusal::Refusal;
 
@@ -44,7 +44,7 @@ impl Files {
             Field::new("etag", file.etag.clone()),
         ];
         let head = respond::head(StatusCode::OK, &self.start, fields.into_iter());
-        Ok(cache::narrow(request, Outgoing::new(head, file.content.clone())))
+        Ok(narrow(request, Outgoing::new(head, file.content.clone())))
     }
 
     /// Whether it may not be the file that the request's client has begun to read (sections 13.1.1 and 13.1.4).

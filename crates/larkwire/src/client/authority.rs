@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use http::Uri;
-use http::uri::PathAndQuery;
 use rustls::client::verify_server_name;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::ParsedCertificate;
@@ -38,13 +37,6 @@ pub struct ForeignHost {
 pub(super) fn name_of(host: &str) -> Option<ServerName<'static>> {
     let host = host.trim_matches(['[', ']']);
     ServerName::try_from(host.strip_suffix('.').unwrap_or(host).to_ascii_lowercase()).ok()
-}
-
-/// Where the client's own questions go. They must not carry the app's path, which may be meant to stay out of header tables.
-pub(super) fn root_of(uri: &Uri) -> Uri {
-    let mut parts = uri.clone().into_parts();
-    parts.path_and_query = Some(PathAndQuery::from_static("/"));
-    Uri::from_parts(parts).unwrap_or_default()
 }
 
 /// Whether to see if the edge has a newer certificate than `link` shows. A resumed session shows that of its first handshake.

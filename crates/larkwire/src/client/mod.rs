@@ -42,6 +42,7 @@ mod otel;
 pub mod outbox;
 mod overload;
 mod oversight;
+mod own_questions;
 mod peer_kind;
 mod prepared;
 mod proxy;

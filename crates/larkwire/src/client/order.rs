@@ -5,12 +5,12 @@
 //! before a restart is below the next reading. The device's own date takes no part, and nothing is stored.
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, Shared};
 use http::{HeaderMap, HeaderValue, Request, Uri};
 use parking_lot::Mutex;
 use tokio::time::sleep_until;
 
 use super::link::Link;
+use super::own_questions::{Answer, TimeQuestion, root_of};
 use super::server_time::{MAX_MICROS, ServerTime};
 use super::timeouts::ORDINARY;
 use crate::controls::Controls;
@@ -21,12 +21,6 @@ use crate::{Body, Error, ErrorKind, Outcome, Timeouts, semantics};
 /// The last number that one route has given out. Each route has its own, so that no server's clock affects another's.
 #[derive(Default)]
 pub(super) struct Numbers(Mutex<Option<u64>>);
-
-/// A connection's question for the time. It has a task of its own, since the value that raised it may be replaced.
-#[derive(Default)]
-pub(super) struct TimeQuestion(Mutex<Option<Shared<BoxFuture<'static, Answer>>>>);
-
-type Answer = Result<Option<ServerTime>, Error>;
 
 impl Numbers {
     /// The number of a value that is about to leave for `uri` on `link`. There is none if no server has told the time.
@@ -79,7 +73,7 @@ impl TimeQuestion {
 async fn ask(link: &Link, uri: &Uri, timeouts: Timeouts) -> Answer {
     let (mut head, body) = Request::new(Body::empty()).into_parts();
     head.method = Query::METHOD;
-    head.uri = super::authority::root_of(uri);
+    head.uri = root_of(uri);
     head.headers.insert(QUERY, TIME_QUERY);
     head.headers.insert("priority", HeaderValue::from_static("u=1"));
     let profile = semantics::profile(&head.method, &head.uri, &head.headers);

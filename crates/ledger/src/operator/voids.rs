@@ -2,12 +2,13 @@
 
 use super::Operator;
 use crate::settling::era;
+use crate::shards::bars::gather;
 use crate::{Error, bars};
 
 impl Operator {
     /// How many routes' voids are [barred](crate::Ledger::bar_voids). The ledger knows them only by hashes of their names.
     pub async fn barred_routes(&mut self) -> Result<usize, Error> {
-        Ok(bars::gather(&mut self.stores).await?.count())
+        Ok(gather(&mut self.stores).await?.count())
     }
 
     /// Lets edges believe the voids of `route` with no proof of its handlers, and returns whether they were barred. That
@@ -16,7 +17,7 @@ impl Operator {
     /// It is the operator's word that each of the route's handlers keeps its rows now, and that no open claim went to
     /// one that did not.
     pub async fn allow_voids(&mut self, route: &str) -> Result<bool, Error> {
-        let liftings = bars::gather(&mut self.stores).await?.liftings(route);
+        let liftings = gather(&mut self.stores).await?.liftings(route);
         for shard in self.stores.shards() {
             let era = era(self.stores.charter()?, shard, &self.stores.view(shard));
             let addresses = liftings.iter().copied().chain([bars::allowance(route, era)]);

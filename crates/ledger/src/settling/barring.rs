@@ -1,8 +1,13 @@
 //! How an edge raises the [bar](crate::bars) on a route's voids.
 
+use std::collections::BTreeSet;
+
 use futures_util::future::join_all;
 
-use crate::{Ledger, bars};
+use crate::clock::View;
+use crate::driver::IfLate;
+use crate::store::{Op, Page, Table};
+use crate::{Error, Ledger, bars};
 
 impl Ledger {
     /// Has no edge believe a void on `route` until an operator [allows](crate::operator::Operator::allow_voids) that.
@@ -17,7 +22,7 @@ impl Ledger {
             if !is_new {
                 let drivers = &ledger.shards.drivers;
                 let in_reach = (0..drivers.len()).filter(|&shard| drivers[shard].reach().is_some());
-                join_all(in_reach.map(|shard| bars::read(&ledger, shard))).await;
+                join_all(in_reach.map(|shard| read(&ledger, shard))).await;
                 ledger.raise_bar(&route);
             }
         }
@@ -40,4 +45,28 @@ impl Ledger {
         self.shards.drivers.iter().for_each(|driver| driver.send(bars::write(bar)));
         true
     }
+}
+
+/// Has an edge learn what one shard has, and give it what it lacks. Returns the view of the first reading.
+pub(super) async fn read(ledger: &Ledger, shard: usize) -> Result<View, Error> {
+    let driver = &ledger.shards.drivers[shard];
+    driver.check()?;
+    let mut held = BTreeSet::new();
+    let mut first_view = None;
+    let mut next = Some(Page::new(Table::Kept, bars::ADDRESSES));
+    while let Some(page) = next {
+        let (view, outcome) = driver.submit(Op::Read(page.clone()), IfLate::Drop).await?;
+        first_view.get_or_insert(view);
+        let rows = outcome.into_rows()?;
+        next = page.after(&rows);
+        held.extend(rows.into_iter().map(|(address, _)| address));
+    }
+    let mut bars = ledger.bars.lock();
+    bars.learn(held.iter().copied());
+    bars.note_read(shard);
+    // A store that has yet to join must stay empty.
+    if ledger.shards.layout()?.check_place(shard).is_ok() {
+        bars.lacking(&held).into_iter().for_each(|op| driver.send(op));
+    }
+    Ok(first_view.expect("a page was read"))
 }

@@ -6,11 +6,11 @@
 use futures_util::future::join_all;
 
 use super::proofs::{Note, Subject};
-use super::{Freed, Inquiry, era};
+use super::{Freed, Inquiry, barring, era};
 use crate::clock::{self, View};
 use crate::safeguard::Safeguard;
 use crate::store::{KeyOp, Outcome};
-use crate::{AttemptId, Author, Deployment, Error, Key, PaymentId, Word, bars};
+use crate::{AttemptId, Author, Deployment, Error, Key, PaymentId, Word};
 
 /// What a void comes to.
 #[derive(Debug)]
@@ -82,8 +82,8 @@ impl Inquiry {
                 && ledger.shards.drivers[shard].reach().is_some()
                 && !ledger.bars.lock().has_read(shard)
         });
-        let others = join_all(unread.map(|shard| bars::read(ledger, shard)));
-        tokio::join!(bars::read(ledger, self.shard), others).0
+        let others = join_all(unread.map(|shard| barring::read(ledger, shard)));
+        tokio::join!(barring::read(ledger, self.shard), others).0
     }
 
     /// The ledger's clock stands still in an outage, and a machine's can be set back. So either one decides.

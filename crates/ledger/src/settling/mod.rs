@@ -5,7 +5,6 @@
 
 mod barring;
 mod belief;
-mod handler;
 mod proofs;
 mod sweep;
 
@@ -14,9 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use self::belief::{Belief, Sample, Void};
-pub(crate) use self::handler::short_hash;
-pub use self::handler::{Deployment, Handler};
-pub(crate) use self::proofs::Proofs;
 use crate::charter::Charter;
 use crate::clock::{self, View};
 use crate::driver::{Driver, IfLate};

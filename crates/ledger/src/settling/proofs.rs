@@ -3,26 +3,20 @@
 //! A note is a permission, so losing one is safe. It lies among the results of every shard, and expires as they do. Its
 //! address hashes the ledger's identity, so a loss of commits, which may take a bar along, cancels it.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::handler::short_hash;
 use super::{Inquiry, era};
 use crate::driver::{Driver, IfLate};
+use crate::hash::short_hash;
 use crate::key::KeyId;
 use crate::record::{self, Forward, Record};
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
 use crate::{AttemptId, Error, PaymentId, random};
 
-/// Clients choose the paths, so a process takes up only so many new subjects in each period.
-const MOST_NEW: usize = 256;
-const PERIOD: Duration = Duration::from_secs(60);
-/// A subject that is forgotten is only noted once more.
-const MOST_REMEMBERED: usize = 4096;
 /// How often a process notes a subject within the retention.
 const RENEWALS: u32 = 4;
 /// How many of a subject's notes are read to choose among.
@@ -40,20 +34,6 @@ impl Record for Note {}
 /// What a note is filed under.
 #[derive(Clone, Copy)]
 pub(super) struct Subject(u64);
-
-/// The notes that this process has written, by the first half of their addresses.
-#[derive(Default)]
-pub(crate) struct Proofs {
-    written: BTreeMap<u64, Written>,
-    /// When the period began, and how many subjects it has brought.
-    period: Option<(Instant, usize)>,
-}
-
-struct Written {
-    at: Instant,
-    /// A bit for each.
-    shards: u64,
-}
 
 impl Inquiry {
     /// Notes that the backend has named this attempt in a result. The notes commit before any later work.
@@ -115,53 +95,6 @@ impl Subject {
     }
 }
 
-impl Proofs {
-    /// Whether the shard is to be given a note now.
-    fn take_due(&mut self, prefix: u64, shard: usize, now: Instant, life: Duration) -> bool {
-        if !self.written.contains_key(&prefix) && !self.admit(now) {
-            return false;
-        }
-        let written = self.written.entry(prefix).or_insert(Written { at: now, shards: 0 });
-        if now.duration_since(written.at) > life {
-            *written = Written { at: now, shards: 0 };
-        }
-        let is_due = written.shards & 1 << shard == 0;
-        written.shards |= 1 << shard;
-        is_due
-    }
-
-    fn admit(&mut self, now: Instant) -> bool {
-        self.period.take_if(|(began, _)| now.duration_since(*began) > PERIOD);
-        let (_, count) = self.period.get_or_insert((now, 0));
-        if *count == MOST_NEW {
-            return false;
-        }
-        *count += 1;
-        if self.written.len() == MOST_REMEMBERED {
-            self.written.clear();
-        }
-        true
-    }
-}
-
 fn address(prefix: u64, rest: u64) -> KeyId {
     KeyId((u128::from(prefix) << 64 | u128::from(rest)).to_be_bytes())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_flood_of_paths_writes_few_notes_and_stops_no_renewal() {
-        let life = Duration::from_secs(10);
-        let start = Instant::now();
-        let mut proofs = Proofs::default();
-        let written = (0..100_000).filter(|&prefix| proofs.take_due(prefix, 0, start, life)).count();
-        assert_eq!(written, MOST_NEW);
-        assert!(!proofs.take_due(0, 0, start + life, life));
-        assert!(proofs.take_due(0, 1, start + life, life));
-        assert!(proofs.take_due(0, 0, start + 2 * life, life));
-        assert!(proofs.take_due(100_000, 0, start + 2 * PERIOD, life));
-    }
 }

@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::{Inquiry, short_hash};
+use super::{Inquiry, barring};
 use crate::driver::{Driver, IfLate};
+use crate::hash::short_hash;
 use crate::key::KeyId;
 use crate::safeguard::Safeguard;
 use crate::store::{KeyOp, Op, Page, Row, Settled, Table};
-use crate::{Error, Ledger, bars, random, record};
+use crate::{Error, Ledger, random, record};
 
 const TURN_MILLIS: i64 = 2_000;
 /// An edge looks again after this, and a random part of it.
@@ -43,7 +44,7 @@ impl Ledger {
         let driver = &self.shards.drivers[shard];
         driver.check()?;
         let turn = (view.clock.now / TURN_MILLIS).cast_unsigned();
-        let (read, has_turn) = tokio::join!(bars::read(self, shard), take_turn(driver, routes, turn));
+        let (read, has_turn) = tokio::join!(barring::read(self, shard), take_turn(driver, routes, turn));
         read?;
         let mut found = Vec::new();
         let mut next = has_turn?.then(|| Page::new(Table::Unsettled, KeyId::ALL));

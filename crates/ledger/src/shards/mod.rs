@@ -3,6 +3,7 @@
 //! Keys hash to [slots](crate::SLOTS), and the [charter](crate::charter) gives each slot to a shard. An edge lists only where the shards are.
 //! Their answers bring it the charter, and a store takes a claim only from an edge that knows the version that it has.
 
+pub(crate) mod bars;
 mod growth;
 mod layout;
 mod moves;

@@ -48,7 +48,7 @@ pub(super) async fn spread(stores: &mut Stores) -> Result<(), Error> {
     }
     stores.publish().await?;
     check_no_loss(stores).await?;
-    crate::bars::share(stores).await?;
+    super::bars::share(stores).await?;
     // A shard's clock stands still from when it joins until an edge lists it.
     let now = stores.layout()?.now();
     for shard in stores.shards().filter(|&shard| !charter.shards[shard].has_slots) {

@@ -6,10 +6,11 @@ use std::ops::{Range, RangeInclusive};
 use futures_util::future::join_all;
 
 use super::layout::Layout;
+use crate::charter::Recovery;
 use crate::charter::{Charter, Membership, PerUser, SLOTS, Seat, Slot, host_name};
 use crate::clock::{Clock, MAX_LEAD, View};
 use crate::key::KeyId;
-use crate::recovery::{Recovery, Waiver};
+use crate::recovery::Waiver;
 use crate::safeguard::Safeguard;
 use crate::store::{
     Day, EarlierRuns, IfMissing, KeyOp, Op, Outcome, Page, Row, Seen, Session, Table, shard_locations,

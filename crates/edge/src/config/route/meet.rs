@@ -9,7 +9,7 @@ use super::RouteSettings;
 use super::caching::CacheSettings;
 use super::payments::PaymentSettings;
 use super::steps::StepSettings;
-use crate::routes::Say;
+use crate::config::table::Say;
 
 /// The names of the settings that another route has taken away or narrowed.
 #[derive(Default)]

@@ -171,7 +171,7 @@ impl Question {
         debug_assert_eq!(link.kind, PeerKind::Edge);
         let (mut head, body) = Request::new(Body::empty()).into_parts();
         head.method = Query::METHOD;
-        head.uri = crate::client::authority::root_of(&self.uri);
+        head.uri = crate::client::own_questions::root_of(&self.uri);
         head.headers.insert(payment::QUERY, Query::Stamp.into());
         let profile = crate::semantics::profile(&head.method, &head.uri, &head.headers);
         let answer = link.send(&head, &Controls::default(), profile, body, self.timeouts).await;

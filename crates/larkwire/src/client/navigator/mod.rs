@@ -191,7 +191,14 @@ impl Navigator {
         if let Some(detour) = &mut self.detour {
             self.parting.extend(detour.lane.advance(&mut self.board, Way::Detour));
         }
-        self.parting.retain_mut(|parting| parting.advance(&mut self.board, &mut self.main).is_continue());
+        self.parting.retain_mut(|parting| {
+            let main = self.main.link();
+            let offer = |board: &mut Board, link| {
+                self.main.offer(board, link);
+                self.main.link()
+            };
+            parting.advance(&mut self.board, main, offer).is_continue()
+        });
 
         let mut held = Vec::new();
         self.parting.iter().for_each(|parting| parting.list_links(&mut held));

@@ -10,7 +10,6 @@ use std::time::{Duration, Instant};
 
 use super::action::{Action, LinkId, Transport};
 use super::board::Board;
-use super::lane::Lane;
 use super::suspicion::{PING_INTERVAL, Standby, Suspicion};
 use crate::connection::LastId;
 
@@ -116,8 +115,13 @@ impl Parting {
         }
     }
 
-    /// `main` is the lane that takes new requests.
-    pub(super) fn advance(&mut self, board: &mut Board, main: &mut Lane) -> ControlFlow<()> {
+    /// `main` is the link that takes new requests. `offer` gives its lane a link that has answered, and returns the main one.
+    pub(super) fn advance(
+        &mut self,
+        board: &mut Board,
+        mut main: Option<LinkId>,
+        offer: impl FnOnce(&mut Board, LinkId) -> Option<LinkId>,
+    ) -> ControlFlow<()> {
         let link = self.link;
         let vitals = board.vitals(link);
         if vitals.open_requests == 0 || vitals.is_closed {
@@ -130,10 +134,10 @@ impl Parting {
             board.act(Action::SetDead(link, false));
         }
         if self.silence.is_none()
-            && let Some(successor) = self.suspect(board, main.link())
+            && let Some(successor) = self.suspect(board, main)
         {
             board.abandon(link);
-            main.offer(board, successor);
+            main = offer(board, successor);
             self.silence = Some(Silence::new(board, link, false));
         }
         let Some(silence) = &mut self.silence else { return ControlFlow::Continue(()) };
@@ -150,7 +154,7 @@ impl Parting {
         }
         // An edge that has just woken answers the probes in its backlog along with the link, so this waits for a round's end.
         let is_edge_alive = silence.round.own_answers && vitals.hearing.is_silent(board.now);
-        let flow = silence.next_round(board, link, main.link());
+        let flow = silence.next_round(board, link, main);
         if is_edge_alive {
             self.on_edge_alive(board);
         }

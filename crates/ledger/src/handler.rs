@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::claimant::Claimant;
-use crate::hash::hash;
+use crate::hash::short_hash;
 
 /// The handler that a payment goes to, on a route whose backends can be asked about it.
 #[derive(Clone, Debug)]
@@ -44,8 +44,4 @@ impl Deployment {
     pub fn new(addresses: &str) -> Self {
         Self(short_hash("deployment", [Claimant::this_process().machine.as_bytes(), addresses.as_bytes()]))
     }
-}
-
-pub(crate) fn short_hash<'a>(purpose: &'a str, parts: impl IntoIterator<Item = &'a [u8]>) -> u64 {
-    u64::from_be_bytes(*hash(purpose, parts).first_chunk().expect("32 bytes"))
 }

@@ -11,8 +11,7 @@ use larkwire_h3::Field;
 use larkwire_runtime::{Body, BoxError};
 use larkwire_server::ResponseHead;
 
-use super::policy::{date, is_coded};
-use crate::fields::{self, Fields};
+use crate::fields::{self, Fields, date, is_coded};
 use crate::head::Head;
 use crate::outgoing::Outgoing;
 
@@ -50,7 +49,7 @@ pub(crate) fn narrow(request: &Head, mut response: Outgoing) -> Outgoing {
 }
 
 /// Applies only the range. Any range allows the whole, which is given if it has no length or too much to skip.
-pub(super) fn cut(request: &Head, mut response: Outgoing, most_skipped: u64) -> Outgoing {
+pub(crate) fn cut(request: &Head, mut response: Outgoing, most_skipped: u64) -> Outgoing {
     let Some(whole) = response.head.content_length() else { return response };
     let (range, length) = match Selected(&response.head).part(request, whole) {
         Part::All => return response,
@@ -83,7 +82,7 @@ pub(super) fn cut(request: &Head, mut response: Outgoing, most_skipped: u64) -> 
 }
 
 /// Whether each of a request's ranges is sure to begin within a body's first `bytes`. `fits` says that the whole does.
-pub(super) fn begins_within(request: &Head, bytes: u64, fits: bool) -> bool {
+pub(crate) fn begins_within(request: &Head, bytes: u64, fits: bool) -> bool {
     ranges(request).iter().flat_map(|list| &list.ranges).all(|range| match range.start {
         StartPosition::Index(first) => first < bytes,
         StartPosition::FromLast(_) => fits,
@@ -148,7 +147,7 @@ impl Selected<'_> {
 }
 
 /// An entity tag as a weak comparison sees it (RFC 9110 section 8.8.3.2).
-pub(super) fn opaque_tag(tag: &[u8]) -> &[u8] {
+pub(crate) fn opaque_tag(tag: &[u8]) -> &[u8] {
     tag.strip_prefix(b"W/").unwrap_or(tag)
 }
 

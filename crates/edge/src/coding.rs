@@ -30,7 +30,7 @@ static OF_CODED_BYTES: [HeaderName; 6] = [
     HeaderName::from_static("repr-digest"),
 ];
 
-pub(super) type Decoder = Box<dyn Read + Send>;
+pub(crate) type Decoder = Box<dyn Read + Send>;
 type Source = BufReader<Decoder>;
 
 /// The codings of a message's body, in lower case and in the order in which they were applied.
@@ -46,12 +46,12 @@ pub(crate) fn is_accepted(request: &HeaderMap, coding: &[u8]) -> bool {
 }
 
 /// Takes from the headers or trailers of a decoded body what is no longer true of it.
-pub(super) fn forget_coded_bytes(fields: &mut HeaderMap) {
+pub(crate) fn forget_coded_bytes(fields: &mut HeaderMap) {
     larkwire_runtime::semantics::remove_in_order(fields, |name| OF_CODED_BYTES.iter().any(|it| name == it));
 }
 
 /// `None` for a coding that is unknown. Reading fails on data that is damaged, cut short or followed by more.
-pub(super) fn decoder(codings: &[Vec<u8>], data: Bytes) -> Option<Decoder> {
+pub(crate) fn decoder(codings: &[Vec<u8>], data: Bytes) -> Option<Decoder> {
     let data: Decoder = (codings.len() <= MAX_CODINGS).then(|| Box::new(Cursor::new(data)))?;
     codings.iter().rev().try_fold(data, |data, coding| {
         let mut source = BufReader::with_capacity(4096, data);
@@ -80,7 +80,7 @@ pub(crate) fn decode(codings: &[Vec<u8>], data: Bytes, limit: usize) -> Option<V
 
 /// The most that a [`decoder`] holds while it gives `length` bytes. A window is filled only as far as it is used,
 /// in steps that double.
-pub(super) fn decoder_bytes(codings: &[Vec<u8>], length: usize) -> usize {
+pub(crate) fn decoder_bytes(codings: &[Vec<u8>], length: usize) -> usize {
     let window = |coding: &Vec<u8>| match &coding[..] {
         b"br" => MAX_BROTLI_WINDOW,
         b"zstd" => 2 * MAX_ZSTD_WINDOW,
