@@ -6,6 +6,7 @@ from schedule import Stage
 
 TARGET = Path(__file__).resolve().parent.parent / "target"
 RELEASED = "23a23d1e"
+LAST_RELEASED = "5fba7e78"
 
 # Every use of the workspace's one build gives these flags, or cargo would build it again.
 WORKSPACE = "--locked --workspace --features larkwire/opentelemetry"
@@ -42,6 +43,7 @@ STAGES = [
     Stage("build", f"cargo build {WORKSPACE} --all-targets"),
     Stage("build-release", "cargo build --locked --release --package larkwire-cli --features saved-tickets"),
     Stage("build-released", f"checks/interop/build-released.sh {TARGET}/interop/released {RELEASED}"),
+    Stage("build-0.6.0", f"checks/interop/build-released.sh {TARGET}/interop/released {LAST_RELEASED}"),
     Stage("build-qlog", f"{QLOG} --no-run", ("install",)),
     Stage("build-bindings", building_in("bindings", "crates/mobile/generate.sh target/ci/generated dev"), ("install",)),
     Stage("build-peers", "cargo build --release --manifest-path bench/Cargo.toml --workspace", ("install",)),
@@ -60,7 +62,7 @@ STAGES = [
     Stage(
         "known-bugs",
         "checks/known-bugs/run.py",
-        ("install", "build", "build-release", "build-released", "build-bindings"),
+        ("install", "build", "build-release", "build-released", "build-0.6.0", "build-bindings"),
         own_cores=6,
     ),
     Stage(

@@ -6,7 +6,7 @@ cd "$(dirname "$0")/../.."
 
 program() {
     cargo build --quiet --locked --release --package larkwire-cli --features saved-tickets
-    checks/interop/build-released.sh target/interop/released >/dev/null
+    for release in 23a23d1e 5fba7e78; do checks/interop/build-released.sh target/interop/released $release >/dev/null; done
 }
 
 apps() {

@@ -25,9 +25,7 @@ def by_rank(bugs: list[Bug]) -> dict[str, list[Bug]]:
 
 def readme_section(bugs: list[Bug]) -> str:
     """It has a line for each bug. Those of every rank but the worst are folded away."""
-    text = (
-        f"{len(bugs)} bugs are open. [Known issues](docs/reference/known-issues.md) has advice and a test for each.\n"
-    )
+    text = f"{len(bugs)} bugs are open. [Known issues](docs/reference/known-issues.md) has advice and their tests.\n"
     for title, members in by_rank(bugs).items():
         lines = "".join(f"- {bug.what} ({bug.name})\n" for bug in members)
         if title == RANKS[1]:

@@ -2,7 +2,7 @@
 """Runs the case of each open bug, which is expected to fail. It needs root, and build.sh to have run.
 
 A steady case that passes, or cannot run, fails the run. An unsteady case is only reported, whatever it does.
-$LARKWIRE, $LARKWIRE_0_5_0, $PROGRAMS and $BINDINGS name other builds.
+$LARKWIRE, $LARKWIRE_0_5_0, $LARKWIRE_0_6_0, $PROGRAMS and $BINDINGS name other builds.
 """
 
 import argparse
@@ -50,6 +50,7 @@ def environment() -> dict[str, str]:
         "PROGRAMS": str(ROOT / "target/debug"),
         "BINDINGS": str(ROOT / "target/ci/generated"),
         "LARKWIRE_0_5_0": str(ROOT / "target/interop/released/23a23d1e/larkwire"),
+        "LARKWIRE_0_6_0": str(ROOT / "target/interop/released/5fba7e78/larkwire"),
         **{name: value for name, value in os.environ.items() if not name.lower().endswith("_proxy")},
         # Its Python has gRPC and Hypercorn.
         "PATH": f"{ROOT}/target/interop/venv/bin:{os.environ['PATH']}",

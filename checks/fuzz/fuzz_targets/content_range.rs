@@ -6,6 +6,7 @@ use http::header::{CONTENT_RANGE, ETAG, RANGE};
 use http::{HeaderValue, Response};
 use larkwire_runtime::{safeguard, semantics};
 
+#[allow(dead_code, reason = "the download is not here")]
 #[path = "../../../crates/larkwire/src/client/download/ranges.rs"]
 mod ranges;
 

@@ -146,7 +146,14 @@ impl Keys {
                 // The last round's connections may fill a small budget. Then they must make way.
                 sleep(UNTIL_CONNECTIONS_MAKE_WAY).await;
                 memory.check_refusal(edge, &before);
+                let before = memory.last_look();
                 sight = self.visit(&self.client(), edge).await;
+                // But those of its neighbours are never silent, while they probe it.
+                if sight.is_none() && world().settings.caching.is_shared && before.tcp_connections > 0 {
+                    sleep(UNTIL_CONNECTIONS_MAKE_WAY).await;
+                    memory.check_refusal(edge, &before);
+                    continue;
+                }
             }
             let shown = sight.map(|sight| sight.certificate);
             let current = self.current.get();

@@ -64,8 +64,12 @@ impl Fields {
         // No link is shorter. The request had to come, and the response had to go and be acknowledged.
         let round_trip = LinkSpec::clean().rtt;
         let head = self.time("head_us").expect("a response that was delivered had a head");
-        let is_true = head + round_trip <= delivered + Duration::from_micros(1)
-            && delivered + round_trip / 2 <= since_sent;
+        // But a copy of early data is put straight into the edge's inbox.
+        let radios = &world().phones[call.phone].radios;
+        let is_copied = radios.iter().any(|radio| radio.copies.were_delivered_since(call.began));
+        let way_there = if is_copied { Duration::ZERO } else { round_trip / 2 };
+        let is_true =
+            head + round_trip <= delivered + Duration::from_micros(1) && delivered + way_there <= since_sent;
         check!(
             call.subject,
             is_true && rtt >= round_trip / 2,

@@ -16,6 +16,7 @@ const HTTP3_BYTES: u64 = 48 * 1024;
 const TCP_BYTES: u64 = 192 * 1024 + 64 * 2560;
 /// A connection whose client has gone is idle for 300 s. HTTP/2 then gives it 10 s to heed GOAWAY, and 80 s to close.
 const UNTIL_ALL_HAVE_ENDED: Duration = Duration::from_secs(300 + 10 + 80 + 1);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// What an edge's process has last said of itself.
 #[derive(Default)]
@@ -56,16 +57,27 @@ pub(crate) async fn check_for_leaks() {
     }
     story::count(format_args!("the edges are checked for leaks"));
     world().phones.iter().for_each(|phone| phone.turn_off());
-    let deadline = kernel::elapsed() + UNTIL_ALL_HAVE_ENDED;
-    for (index, edge) in world().edges.iter().enumerate() {
-        loop {
+    let off_since = kernel::elapsed();
+    // A connection's idle time begins with the end of its last request, which holds lent memory.
+    let mut idle_since = vec![off_since; world().edges.len()];
+    loop {
+        let now = kernel::elapsed();
+        let mut holds_any = false;
+        for (index, edge) in world().edges.iter().enumerate() {
             let stats = edge.memory.last_look();
-            if stats.memory_reserved + stats.memory_lent == 0 {
-                break;
+            if stats.memory_lent > 0 {
+                idle_since[index] = now;
             }
-            check!(WORLD, kernel::elapsed() < deadline, "edge-{index} has no clients: {}", summary(&stats));
-            sleep(Duration::from_secs(1)).await;
+            let since = if stats.memory_lent > 0 { off_since } else { idle_since[index] + LOOK_EVERY };
+            let holds = stats.memory_reserved + stats.memory_lent > 0;
+            let may_hold = now < since + UNTIL_ALL_HAVE_ENDED;
+            check!(WORLD, !holds || may_hold, "edge-{index} has no clients: {}", summary(&stats));
+            holds_any |= holds;
         }
+        if !holds_any {
+            return;
+        }
+        sleep(LOOK_EVERY).await;
     }
 }
 
