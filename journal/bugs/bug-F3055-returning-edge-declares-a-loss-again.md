@@ -8,6 +8,6 @@
 
 **Fix.** After 3 s with no commit, an edge first reads the store's charter, under a run of its own. If the shard's term has changed, by an announcement that is later than the edge's last commit, it starts a new run. Otherwise the store declares the loss as before.
 
-**Cost.** One more round trip after an outage. An edge that was away for under 3 s still declares the loss again, which a scripted recovery can meet. The databases' clocks decide which came first, as they do for witnesses.
+**Cost.** One more round trip after an outage. A recovery must outlast those 3 s (F3408). The databases' clocks decide which came first, as they do for witnesses.
 
 **Test.** `a_returning_edge_declares_no_loss_that_was_announced_after_its_last_commit` in `crates/ledger/tests/it/restores.rs`.

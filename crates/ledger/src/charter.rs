@@ -120,6 +120,13 @@ pub(crate) struct Recovery {
     pub(crate) lost_at: i64,
     /// While a loss needs an import, the [notes](KeyId::of_host) of the hosts that have had one since.
     pub(crate) imported: Option<BTreeSet<KeyId>>,
+    /// It is false in a charter that an earlier release wrote, where the other fields say nothing.
+    #[serde(skip, default = "was_stored")]
+    pub(crate) is_known: bool,
+}
+
+fn was_stored() -> bool {
+    true
 }
 
 impl Record for Membership {
@@ -147,7 +154,7 @@ impl Charter {
             open_losses: Some(Vec::new()),
             format_3: Some(Format3::default()),
             history: History::default(),
-            recovery: Recovery::default(),
+            recovery: Recovery { is_known: true, ..Recovery::default() },
         };
         charter.even_out();
         charter.slots.iter_mut().for_each(|slot| slot.from = None);

@@ -91,6 +91,8 @@ pub(crate) struct Bid<'a> {
     pub(crate) key: &'a Key,
     pub(crate) id: KeyId,
     pub(crate) not_before: i64,
+    /// The ledger's.
+    pub(crate) identity: i64,
     /// The attempt's, as the ledger has judged it.
     pub(crate) stamp: Option<Stamp>,
 }
@@ -253,22 +255,29 @@ impl Bid<'_> {
         let is_kept = !self.attempt.is_dated() && Safeguard::KeptAddress.holds();
         let owner = self.attempt.key.named_user().map(|user| Owner::new(&key, user));
         let terms = Terms { lock, fingerprint, not_before: self.not_before, is_kept, owner };
-        let (draft, record) = self.hold(driver, terms, key, None);
+        let (draft, record) = self.hold(driver, terms, key, None, Some(self.identity));
         let op = KeyOp::Claim { token: draft.0.token, record, version, is_dated: self.is_never_kept };
         (draft, op)
     }
 
     /// The same for a claim that takes over from `doubt`.
     pub(crate) fn take_over(&self, driver: &Driver, doubt: Doubt) -> (Draft, KeyOp) {
-        let ClaimRecord { mut terms, key: first, .. } = doubt.record;
+        let ClaimRecord { mut terms, key: first, identity, .. } = doubt.record;
         terms.not_before = terms.not_before.max(self.not_before);
         terms.is_kept |= !self.attempt.is_dated();
-        let (draft, record) = self.hold(driver, terms, doubt.key, Some(first));
+        let (draft, record) = self.hold(driver, terms, doubt.key, Some(first), identity);
         let op = KeyOp::Reclaim { previous: doubt.token, token: draft.0.token, record };
         (draft, op)
     }
 
-    fn hold(&self, driver: &Driver, terms: Terms, key: RecordKey, taken_over: Option<Key>) -> (Draft, Bytes) {
+    fn hold(
+        &self,
+        driver: &Driver,
+        terms: Terms,
+        key: RecordKey,
+        taken_over: Option<Key>,
+        identity: Option<i64>,
+    ) -> (Draft, Bytes) {
         let now = clock::unix_time();
         // The attempt that is taken over may have gone to a handler that kept no row.
         let handler = if taken_over.is_some() { None } else { self.payment.settle_route.as_ref() };
@@ -298,6 +307,7 @@ impl Bid<'_> {
             is_deduplicated: self.is_deduplicated && may_be_taken_over,
             owner: terms.owner,
             recipient,
+            identity,
             settle_route: handler.map(|handler| handler.route.to_string()),
             forward: settling.as_deref().map(|(_, _, forward)| *forward),
             stamp: if terms.is_kept { None } else { self.stamp.map(|stamp| (stamp.ledger, stamp.time)) },

@@ -51,6 +51,9 @@ pub(crate) struct ClaimRecord {
     /// It comes with `settle_route`, except from 0.6.0.
     #[serde(skip_deserializing)]
     pub(crate) forward: Option<Forward>,
+    /// The ledger's identity when the key was first claimed. Each loss changes that, so it shows a restored claim.
+    #[serde(skip_deserializing)]
+    pub(crate) identity: Option<i64>,
 }
 
 /// Where and when a claim's request was sent, which decides whose void is believed and for how long.
@@ -77,6 +80,7 @@ impl Record for ClaimRecord {
         self.settle_route = tail.next()?;
         self.recipient = tail.next()?;
         self.forward = tail.next()?;
+        self.identity = tail.next()?;
         self.terms.owner = self.owner;
         Ok(())
     }

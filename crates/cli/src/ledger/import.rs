@@ -5,13 +5,13 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use larkwire_ledger::operator::{Operator, Overlap};
-use larkwire_ledger::{Key, KeyError};
 use serde_json::json;
 
 use super::Line;
-use super::doubts::{escaped, host_name, readings};
+use super::doubts::host_name;
 use super::export::{self, LastLine, Row};
 use super::records;
+use super::spellings::{Paid, Zeros};
 
 #[derive(clap::Args)]
 pub(super) struct Args {
@@ -34,16 +34,24 @@ pub(super) async fn run(args: &Args, location: &str) -> Result<Vec<Line>> {
     eprintln!("Ledger: {}", operator.name());
     // The file is read whole first, so that a bad line changes nothing.
     let mut keys = operator.paid_keys()?;
+    let mut zeros = Zeros::default();
+    let mut with_numbers = Vec::new();
     export::read(&args.keys, LastLine::MayBeOpen, |row| {
-        if records::ran(row)? != Some(false) {
-            keys.add_spellings(&keys_of(row, &args.host_of(row)?)?).map_err(|error| {
-                anyhow::anyhow!(
-                    "{error}; export it as `user`, in quotes or as JSON if it could pass for a null"
-                )
-            })?;
+        if records::ran(row)? == Some(false) {
+            return Ok(());
+        }
+        let paid = Paid::new(row, args.host_of(row)?)?;
+        let place = keys.add_spellings(&paid.spellings(&Zeros::default())?).map_err(|error| {
+            anyhow::anyhow!("{error}; export it as `user`, in quotes or as JSON if it could pass for a null")
+        })?;
+        if zeros.observe(&paid) {
+            with_numbers.push((place, paid));
         }
         Ok(())
     })?;
+    for (place, paid) in with_numbers {
+        keys.add_more_spellings(place, &paid.spellings(&zeros)?);
+    }
     let overlaps = operator.overlaps(&keys).await?;
     ensure!(!overlaps.is_empty(), "{} holds no paid key", args.keys.display());
     let has_lost_commits = !operator.lost_shards().await?.is_empty();
@@ -100,51 +108,4 @@ impl Args {
         );
         Ok(host)
     }
-}
-
-/// A key with a backslash may be as it was sent, or as `list` prints it. The spaces round a user may be the export's or the
-/// token's, and so may its escapes. A column of UUIDs keeps no letter case. Keeping each is safe.
-fn keys_of(row: &Row<'_>, host: &str) -> Result<Vec<Key>> {
-    let text = records::key(row)?.context("it has no `key` or `idempotency_key`")?;
-    ensure!(
-        str::from_utf8(&text).is_ok(),
-        "its key is not UTF-8; save the file as UTF-8, or if the key really has those bytes, write it as {}",
-        escaped(&text)
-    );
-    let meanings = row.spellings("user")?.into_iter().flat_map(records::meanings_of_user).collect();
-    let mut users = Vec::from_iter(with_both_cases(meanings).into_iter().map(Some));
-    if users.is_empty() {
-        users.push(None);
-    }
-    let spellings = with_both_cases(readings(&text));
-    let mut keys = Vec::new();
-    for (user, spelling) in
-        users.iter().flat_map(|user| spellings.iter().map(move |it| (user.as_deref(), it)))
-    {
-        match Key::new(host, user, spelling) {
-            Ok(key) => keys.push(key),
-            Err(_) if *spelling != text => {}
-            Err(KeyError::TooShort) => bail!(
-                "its key {} is under {} bytes, as only a user's can be; export `user` with it, or leave it out",
-                escaped(&text),
-                Key::MIN_BYTES
-            ),
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(keys)
-}
-
-fn with_both_cases(mut spellings: Vec<Vec<u8>>) -> Vec<Vec<u8>> {
-    if let Some(uuid) = spellings.iter().find(|text| is_uuid(text)) {
-        spellings.extend([uuid.to_ascii_lowercase(), uuid.to_ascii_uppercase()]);
-    }
-    spellings.sort_unstable();
-    spellings.dedup();
-    spellings
-}
-
-fn is_uuid(text: &[u8]) -> bool {
-    let groups = || text.split(|&byte| byte == b'-');
-    groups().map(<[u8]>::len).eq([8, 4, 4, 4, 12]) && groups().flatten().all(u8::is_ascii_hexdigit)
 }

@@ -9,6 +9,7 @@ mod locations;
 mod reconcile;
 mod records;
 mod setup;
+mod spellings;
 mod upkeep;
 mod voids;
 

@@ -73,7 +73,10 @@ pub(super) async fn run(command: Command, location: &str) -> Result<Vec<Line>> {
                 false => Operator::open(location).await?,
             };
             let stamp = match accept_loss {
-                true => operator.accept_imported_loss(&waiver(&no_import)).await?,
+                true => {
+                    operator.outlast_short_absences().await?;
+                    operator.accept_imported_loss(&waiver(&no_import)).await?
+                }
                 false => operator.stamp().await?,
             };
             let lost_shards = tell_of_losses(&mut operator).await?;

@@ -1,6 +1,6 @@
 //! `ledger import` keeps paid keys used, from files as people save them.
 
-use larkwire_ledger::Status;
+use larkwire_ledger::{Decision, Payment, Reclaim, Status};
 
 use crate::desk::*;
 
@@ -13,17 +13,16 @@ async fn import(desk: &Desk, content: &str, flags: &str) -> Result<String, Strin
 async fn the_manuals_steps_let_new_keys_run_and_no_lost_one() {
     let manual = include_str!("../../../../docs/runbooks/backups.md");
     let desk = Desk::with_doubts(&[]).await;
+    desk.pay(&of_user("ann", C)).await;
     desk.run("identity --change").await.unwrap();
-    desk.write("paid.csv", format!("key\n{A}\n{C}\n"));
+    desk.write("paid.csv", format!("key,user\n{A},ann\n{C},ann\n"));
     let commands = manual.lines().map(str::trim).filter(|line| line.starts_with("larkwire "));
     for command in commands.skip_while(|line| !line.starts_with("larkwire ledger import")).take(2) {
-        assert_eq!(desk.status(B).await, Status::MayBeLost);
-        let waiver = if command.contains("--accept-loss") {
-            format!(" --no-import {USERS_HOST}")
-        } else {
-            String::new()
-        };
-        desk.shell(&(command.replace("HOST", HOST) + &waiver)).await;
+        let hosts: &[&str] = if command.contains("HOST") { &[HOST, USERS_HOST] } else { &[""] };
+        for host in hosts {
+            assert_eq!(desk.status(B).await, Status::MayBeLost);
+            desk.shell(&command.replace("HOST", host)).await;
+        }
     }
     assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Absent]);
     assert_eq!(desk.status(C).await, RAN);
@@ -139,6 +138,93 @@ async fn a_uuid_stays_used_in_both_letter_cases() {
 }
 
 #[tokio::test]
+async fn a_uuid_stays_used_with_dashes_without_them_and_in_braces() {
+    let forms = [A.to_owned(), A.replace('-', ""), format!("{{{}}}", A.to_uppercase())];
+    for exported in &forms {
+        let desk = Desk::with_doubts(&[]).await;
+        import(&desk, &format!("key\n{exported}\n"), AT_HOST).await.unwrap();
+        for sent in &forms {
+            assert_eq!(desk.status(sent).await, Status::Forgotten, "{sent} after {exported}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn numbers_get_their_leading_zeros_back_unless_the_file_has_kept_them() {
+    for (rows, expected) in [("1017,104217", Status::Forgotten), ("0042,000031\n1017,104217", Status::Absent)]
+    {
+        let desk = Desk::with_doubts(&[]).await;
+        import(&desk, &format!("key,user\n17,4217\n{rows}\n"), &format!("--host {USERS_HOST}"))
+            .await
+            .unwrap();
+        assert_eq!(desk.ledger.status(&of_user("4217", "17")).await, Ok(Status::Forgotten));
+        for (user, key) in [("004217", "17"), ("4217", "0017"), ("004217", "0017")] {
+            assert_eq!(desk.ledger.status(&of_user(user, key)).await.unwrap(), expected, "{user} {key}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_row_is_no_heading_whatever_its_other_columns_say() {
+    let desk = Desk::with_doubts(&[]).await;
+    let export = format!("idempotency_key,item,note\n{A},Key,\n{B},note,Item\n");
+    import(&desk, &export, AT_HOST).await.unwrap();
+    assert_eq!(desk.statuses([A, B]).await, [Status::Forgotten, Status::Forgotten]);
+    let joined = format!("key,user\n{A},ann\naddress1,key\n");
+    assert!(import(&desk, &joined, AT_HOST).await.unwrap_err().contains("looks like a heading"));
+}
+
+#[tokio::test]
+async fn a_host_that_the_backup_lacks_needs_an_import_once_it_has_been_refused() {
+    let desk = Desk::with_doubts(&[]).await;
+    desk.run("identity --change").await.unwrap();
+    // An edge that has yet to hear of the loss would note the hosts as shared.
+    assert_eq!(desk.status(A).await, Status::MayBeLost);
+    let payment = Payment::new("POST", "/charges", b"");
+    for host in ["new.example", "users.example"] {
+        let decision = desk.ledger.claim(&attempt(host, A), &payment, Reclaim::Never).await.unwrap();
+        assert!(matches!(decision, Decision::Refused(Status::MayBeLost)));
+    }
+    import(&desk, C, AT_HOST).await.unwrap();
+    // A refusal leaves the host's scope open.
+    desk.run("scope --per-user users.example=sub").await.unwrap();
+    let accept = format!("identity --accept-loss --no-import {USERS_HOST} --no-import users.example");
+    let said = desk.run(&accept).await.unwrap_err();
+    assert!(said.contains("1 of the hosts"), "{said}");
+    import(&desk, A, "--host new.example --no-overlap").await.unwrap();
+    desk.run(&accept).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_edge_that_is_away_during_a_quick_recovery_declares_no_new_loss() {
+    let desk = Desk::with_doubts(&[]).await;
+    let file = rusqlite::Connection::open(desk.stage.file("ledger.db")).unwrap();
+    let run = desk.ledger.reading()[0];
+    // The file loses the edge's batches, and takes no more of them.
+    let shut = format!(
+        "BEGIN IMMEDIATE; UPDATE runs SET sequence = 1 WHERE id = {run};
+         CREATE TRIGGER away BEFORE INSERT ON runs WHEN NEW.id = {run} BEGIN SELECT RAISE(ABORT, 'away'); END; COMMIT"
+    );
+    file.execute_batch(&shut).unwrap();
+    desk.run("identity --change").await.unwrap();
+    desk.run("identity --accept-loss --no-import *").await.unwrap();
+    file.execute_batch("DROP TRIGGER away").unwrap();
+    assert_eq!(desk.status(A).await, Status::Absent);
+}
+
+#[tokio::test]
+async fn a_doubt_from_after_a_recovery_gets_a_response_by_its_key() {
+    let desk = Desk::with_doubts(&[A]).await;
+    desk.run("identity --change").await.unwrap();
+    desk.run("identity --accept-loss --no-import *").await.unwrap();
+    desk.doubt(&attempt(HOST, B)).await;
+    let record = |key| format!("key,ran,status,body\n{key},t,201,ann\n");
+    desk.refuses(&record(A), AT_HOST, "come back with a backup").await;
+    desk.reconcile(&record(B), AT_HOST).await.unwrap();
+    assert_eq!(desk.status(B).await, receipt("ann", false));
+}
+
+#[tokio::test]
 async fn after_a_loss_a_file_must_overlap_with_the_ledger() {
     let desk = Desk::with_doubts(&[]).await;
     desk.run("identity --change").await.unwrap();
@@ -204,13 +290,17 @@ async fn the_steps_for_differing_ledgers_never_let_a_strays_key_run() {
     let manual = include_str!("../../../../docs/runbooks/alerts.md");
     let steps = manual.split("### LarkwireLedgersDiffer").nth(1).unwrap().split("\n#").next().unwrap();
     let desk = Desk::with_doubts(&[]).await;
+    desk.pay(&of_user("ann", C)).await;
     for step in steps.lines().skip_while(|line| !line.starts_with("2.")) {
         if step.contains("[Import]") {
-            import(&desk, &format!("{A}\n{C}\n"), AT_HOST).await.unwrap();
+            for host in [HOST, USERS_HOST] {
+                import(&desk, &format!("key,user\n{A},ann\n{C},ann\n"), &format!("--host {host}"))
+                    .await
+                    .unwrap();
+            }
         }
         for command in step.split('`').filter(|words| words.starts_with("larkwire ledger")) {
-            desk.shell(&command.replace("--accept-loss", &format!("--accept-loss --no-import {USERS_HOST}")))
-                .await;
+            desk.shell(command).await;
         }
         assert_ne!(desk.status(A).await, Status::Absent, "after {step}");
     }

@@ -98,35 +98,39 @@ async fn the_runbook_replaces_a_regions_shards_under_running_edges() {
 
     let program = std::path::Path::new(env!("CARGO_BIN_EXE_larkwire")).parent().unwrap();
     let admins = Vec::from_iter(edges.iter().map(|edge| edge.addresses()[1].to_string()));
-    let follow = async |number| {
+    let follow = async |number, host: &str| {
         let mut shell = Command::new("sh");
-        // Larkwire's client pays at the edges' address, which has had only dated keys.
-        let script = step(number).replace("--accept-loss", "--accept-loss --no-import 127.0.0.1");
-        shell.args(["-ec", &script]).current_dir(stage.file("")).kill_on_drop(true);
+        shell.args(["-ec", &step(number)]).current_dir(stage.file("")).kill_on_drop(true);
         shell.env("PATH", format!("{}:{}", program.display(), std::env::var("PATH").unwrap()));
         shell.envs([("LARKWIRE_LEDGER", &*list), ("NEW_LIST", &new_list), ("EDGES", &admins.join(" "))]);
-        let output = shell.env("HOST", "localhost").env("no_proxy", "*").output().await.unwrap();
+        let output = shell.env("HOST", host).env("no_proxy", "*").output().await.unwrap();
         assert!(output.status.success(), "step {number}: {}", text(&output.stderr));
         assert_that_others_pay(&stage, &edges).await;
     };
+    let executions = async || -> serde_json::Map<String, serde_json::Value> {
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", &format!("http://{}/_backend/executions", backend.address())]);
+        serde_json::from_slice(&curl.output().await.unwrap().stdout).unwrap()
+    };
     lost.crash();
-    follow(3).await;
+    follow(3, "localhost").await;
     point(&lost.host, &new).await;
-    follow(5).await;
+    follow(5, "localhost").await;
     assert_eq!(pay(&stage, &edges[0], &paid).await, 412);
     let export = format!("{kept}\n{paid}\n{refused}\n");
     std::fs::write(stage.file("paid.csv"), export).unwrap();
-    follow(6).await;
-    follow(7).await;
+    follow(6, "localhost").await;
+    // Larkwire's client pays at the edges' address, which is a second host.
+    std::fs::write(stage.file("paid.csv"), Vec::from_iter(executions().await.keys().cloned()).join("\n"))
+        .unwrap();
+    follow(6, "127.0.0.1").await;
+    follow(7, "localhost").await;
 
     for edge in &edges {
         until_paid(edge, &key_on(2)).await;
         until_paid(edge, &kept).await;
         assert_eq!(pay(&stage, edge, &paid).await, 410);
     }
-    let mut executions = Command::new("curl");
-    executions.args(["-s", "--noproxy", "*", &format!("http://{}/_backend/executions", backend.address())]);
-    let executions: serde_json::Value = text(&executions.output().await.unwrap().stdout).parse().unwrap();
-    let executions = executions.as_object().unwrap();
+    let executions = executions().await;
     assert!(executions.contains_key(&paid) && executions.values().all(|runs| runs == 1), "{executions:?}");
 }

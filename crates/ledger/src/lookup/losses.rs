@@ -1,13 +1,13 @@
 //! What lost commits may have taken besides payments: a host's scope, and the correction of an error.
 
 use super::Lookup;
-use crate::Error;
 use crate::charter::Scope;
 use crate::clock::View;
 use crate::key::KeyId;
 use crate::record::{self, SettledRecord};
 use crate::shards::Halt;
 use crate::store::{Op, Page, Row, Table};
+use crate::{Error, recovery};
 
 impl Lookup<'_> {
     /// Only a route that names users can be on a per-user host.
@@ -36,6 +36,16 @@ impl Lookup<'_> {
             "the ledger has lost commits, and may have forgotten that {host} is per user; if so, declare that again with \
              `larkwire ledger scope`, and otherwise finish the recovery with `larkwire ledger identity --accept-loss`"
         ))))
+    }
+
+    /// Has the acceptance of the loss wait for an import of this host, which the backup may not know.
+    pub(super) async fn note_refusal(&self) {
+        let home = self.route.home;
+        if let (Scope::Shared, Some(view)) = (self.scope, self.layout.view(home)) {
+            let name = recovery::refused_name(self.key.host());
+            // The refusal stands either way, and the next one tries again.
+            self.shards.note_host(home, view.identity, &name).await.ok();
+        }
     }
 
     /// An operator of 0.5.0 could free an error, and a backup brings it back. An import of its key outranks it.

@@ -140,6 +140,9 @@ impl<'a> Lookup<'a> {
                 Finding::TakeOver(doubt) => return self.take_over(shard, bid, *doubt).await,
             },
         };
+        if status == Status::MayBeLost {
+            Box::pin(self.note_refusal()).await;
+        }
         debug_assert_ne!(status, Status::Absent, "an absent key is claimed");
         Ok(Decision::Refused(status))
     }
@@ -168,6 +171,7 @@ impl<'a> Lookup<'a> {
             key: &self.key,
             id: self.id,
             not_before,
+            identity: self.layout.era(),
             stamp: self.attempt.stamp,
         }
     }

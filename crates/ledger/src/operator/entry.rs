@@ -200,6 +200,7 @@ impl Unsettled {
         let latest = |seconds, nanos: Option<u32>| Duration::new(seconds, nanos.unwrap_or(999_999_999));
         let mut recipient = None;
         let mut has_a_row = false;
+        let mut identity = None;
         let (heritage, key, request, claimant, claimed_at, reclaimed) = if is_old {
             let OldClaim { lock, key, summary, claimant, claimed_at, reclaimed } =
                 OldClaim::read(&row.record)?;
@@ -207,6 +208,7 @@ impl Unsettled {
         } else {
             let record = ClaimRecord::read(&row.record)?;
             recipient = record.recipient;
+            identity = record.identity;
             has_a_row = record.settle_route.is_some();
             let ClaimRecord { terms, key, summary, claimant, claimed_at, nanos, reclaimed, .. } = record;
             (Heritage::Terms(terms), key, summary, claimant, latest(claimed_at, nanos), reclaimed)
@@ -216,12 +218,13 @@ impl Unsettled {
             (false, true) => State::EdgeSilent,
             (false, false) => State::Running,
         };
-        // Its date may be from another shard's clock, which can be ahead.
-        let earliest = match &heritage {
-            Heritage::Terms(terms) => terms.not_before - MAX_LEAD,
-            Heritage::Old(_) => 0,
+        let is_from_before_a_loss = match (identity, &heritage) {
+            (Some(identity), _) => !charter.has_lost_nothing_since(identity, address.slot()),
+            // A claim of 0.6.0 has only its date, which may be from another shard's clock, and so be ahead.
+            (None, Heritage::Terms(terms)) => terms.not_before - MAX_LEAD < charter.recovery.lost_at,
+            (None, Heritage::Old(_)) => charter.recovery.lost_at > 0,
         };
-        let may_be_restored = earliest < charter.recovery.lost_at || !charter.seats(shard, view.identity);
+        let may_be_restored = is_from_before_a_loss || !charter.seats(shard, view.identity);
         Ok(Self {
             may_be_restored,
             takes_a_response: charter.format_3.is_some(),

@@ -7,7 +7,7 @@ use crate::charter::{Charter, PerUser, Scope};
 use crate::clock::{MAX_LEAD, View};
 use crate::key::KeyId;
 use crate::store::{Day, KeyOp, Op, Table};
-use crate::{Error, Key};
+use crate::{Error, Key, recovery};
 
 /// How many addresses one batch reads or adds. Payments share its commit.
 const BATCH: usize = 512;
@@ -46,12 +46,12 @@ pub struct NoUser(String);
 impl PaidKeys {
     /// Adds a key. On a shared host its user does not count.
     pub fn add(&mut self, key: &Key) -> Result<(), NoUser> {
-        self.add_spellings(std::slice::from_ref(key))
+        self.add_spellings(std::slice::from_ref(key)).map(drop)
     }
 
-    /// Adds one key of one host, in each way in which its client may have written it.
-    pub fn add_spellings(&mut self, spellings: &[Key]) -> Result<(), NoUser> {
-        let Some(name) = spellings.first().map(Key::host) else { return Ok(()) };
+    /// Adds one key of one host, in each way in which its client may have written it. Returns its number at that host.
+    pub fn add_spellings(&mut self, spellings: &[Key]) -> Result<u32, NoUser> {
+        let Some(name) = spellings.first().map(Key::host) else { return Ok(0) };
         // A host that has had a key does not become per user.
         let scope = match self.charter.per_user.get(name) {
             None | Some(PerUser { is_pending: true, .. }) => Scope::Shared,
@@ -59,9 +59,19 @@ impl PaidKeys {
             Some(_) => Scope::PerUser,
         };
         let host = self.hosts.entry(name.into()).or_insert(Host { scope, keys: 0, addresses: Vec::new() });
-        host.addresses.extend(spellings.iter().map(|key| (scope.apply(key).bare().id(), host.keys)));
+        let number = host.keys;
         host.keys += 1;
-        Ok(())
+        self.add_more_spellings(number, spellings);
+        Ok(number)
+    }
+
+    /// Adds further spellings of the key that was [given](Self::add_spellings) that number.
+    pub fn add_more_spellings(&mut self, number: u32, spellings: &[Key]) {
+        for key in spellings {
+            let host = self.hosts.get_mut(key.host()).expect("the key has been added");
+            assert!(number < host.keys, "the key has been added");
+            host.addresses.push((host.scope.apply(key).bare().id(), number));
+        }
     }
 }
 
@@ -145,7 +155,7 @@ impl Operator {
         }
         let mut charter = self.stores.charter()?.clone();
         if let Some(imported) = &mut charter.recovery.imported {
-            imported.extend(hosts.keys().map(|name| KeyId::of_host(name)));
+            imported.extend(hosts.keys().flat_map(|name| recovery::notes_of(name)));
             self.stores.change(charter).await?;
         }
         Ok(addresses().count())

@@ -142,6 +142,20 @@ impl Operator {
         Ok(self.stores.layout()?.lost_shards())
     }
 
+    /// Waits a few seconds if a loss has only just been announced. Call it before accepting that loss. An edge that returns
+    /// afterwards has then been away for long enough to look for the announcement, and does not declare the loss again.
+    pub async fn outlast_short_absences(&mut self) -> Result<(), Error> {
+        let views = self.stores.on_all(&[]).await?;
+        // The first shard's machine dates every announcement.
+        let since = views[0].wall - clock::millis(store::ABSENCE);
+        let charter = self.stores.charter()?;
+        if self.stores.shards().any(|shard| views[shard].is_lost && charter.has_announced_since(shard, since))
+        {
+            tokio::time::sleep(store::ABSENCE).await;
+        }
+        Ok(())
+    }
+
     /// Lets undated keys run again after commits were lost. It is the operator's word that no lost payment will be retried,
     /// and that no edge can pay at a store whose place another has taken.
     pub async fn accept_loss(&mut self) -> Result<Stamp, Error> {

@@ -159,6 +159,11 @@ impl Layout {
             .identity(|other| if other == shard { Some(view.identity) } else { self.identity_of(other) })
     }
 
+    /// The ledger's identity by the stores' own word. It changes with each loss or copy.
+    pub(crate) fn era(&self) -> i64 {
+        self.charter().identity(|shard| self.identity_of(shard))
+    }
+
     /// A store's identity, unless the charter has been written since it was seen, and so knows better.
     pub(super) fn identity_of(&self, shard: usize) -> Option<i64> {
         let view = self.view(shard)?;

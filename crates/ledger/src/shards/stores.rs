@@ -18,6 +18,8 @@ use crate::store::{
 use crate::{Error, record, signs};
 
 const NOTES_IN_A_BATCH: usize = 512;
+/// In milliseconds. A seat that never had a loss has a random date, so only a recent date shows an announcement.
+const LONGEST_RECOVERY: i64 = 30 * 86_400_000;
 
 pub(crate) struct Stores {
     sessions: Vec<Session>,
@@ -117,10 +119,9 @@ impl Stores {
         Layout::new(self.seen.iter().cloned().map(Result::ok).collect())?.ok_or_else(not_opened)
     }
 
-    /// The ledger's identity by the stores' own word. It changes with each loss or copy.
+    /// See [`Layout::era`].
     pub(crate) fn era(&self) -> Result<u64, Error> {
-        let layout = self.layout()?;
-        Ok(layout.charter().identity(|shard| layout.identity_of(shard)).cast_unsigned())
+        Ok(self.layout()?.era().cast_unsigned())
     }
 
     pub(crate) async fn commit(&mut self, shard: usize, ops: &[Op]) -> Result<Vec<Outcome>, Error> {
@@ -243,6 +244,13 @@ impl Stores {
 
     /// Seats each store under its present identity. If one has changed that, `charter` notes what its loss may concern.
     fn take_in_losses(&self, charter: &mut Charter) -> Result<(), Error> {
+        if !charter.recovery.is_known {
+            charter.recovery.is_known = true;
+            if self.shards().any(|shard| self.may_need_an_import(charter, shard)) {
+                charter.recovery.lost_at = self.layout()?.now();
+                charter.recovery.imported = Some(BTreeSet::new());
+            }
+        }
         let changed =
             Vec::from_iter(self.shards().filter(|&shard| !charter.seats(shard, self.view(shard).identity)));
         if changed.is_empty() {
@@ -255,7 +263,7 @@ impl Stores {
         let lost = Vec::from_iter((0..SLOTS).filter(|&slot| is_lost(charter.slots[slot])));
         charter.history.note_loss(charter.declared_identity(), lost);
 
-        let Recovery { lost_at, imported } = &mut charter.recovery;
+        let Recovery { lost_at, imported, .. } = &mut charter.recovery;
         *lost_at = self.layout()?.now().max(*lost_at);
         if changed.iter().any(|&shard| self.view(shard).is_lost && !is_a_copy(shard)) {
             *imported = Some(BTreeSet::new());
@@ -264,6 +272,15 @@ impl Stores {
             seat.identity = self.view(shard).identity;
         }
         Ok(())
+    }
+
+    /// Whether the shard's open loss may be more than a move or a long stop, judged by what every release keeps. A long
+    /// stop leaves the store with the identity that it was seated with.
+    fn may_need_an_import(&self, charter: &Charter, shard: usize) -> bool {
+        let view = self.view(shard);
+        let Some(seat) = charter.shards.get(shard) else { return false };
+        let is_recent = charter.has_announced_since(shard, charter.version - LONGEST_RECOVERY);
+        view.is_lost && !signs::is_of_a_copy(view.identity) && (seat.term != view.identity || is_recent)
     }
 
     /// Whether a store that was rolled back may have given slots to others before anyone knew. The last shard never

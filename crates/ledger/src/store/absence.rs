@@ -8,7 +8,8 @@ use crate::charter::Membership;
 use crate::{Error, record};
 
 /// Three heartbeats. After a shorter one the edge saves itself the round trip, and declares any loss that it finds.
-const ABSENCE: Duration = Duration::from_secs(3);
+/// So a recovery [lasts longer](crate::operator::Operator::outlast_short_absences).
+pub(crate) const ABSENCE: Duration = Duration::from_secs(3);
 
 impl Session {
     pub(super) fn has_been_away(&self) -> bool {

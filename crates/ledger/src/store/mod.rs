@@ -25,6 +25,7 @@ use std::sync::Arc;
 use futures_util::FutureExt;
 use futures_util::future::ready;
 
+pub(crate) use self::absence::ABSENCE;
 pub(crate) use self::batch::{
     Answer, Batches, ClaimRow, Day, Header, KeyOp, Op, Outcome, Page, Row, Settled, Table, batch_len,
 };

@@ -72,6 +72,45 @@ async fn a_lost_or_damaged_file_replaces_no_backup_and_is_restored() {
     }
 }
 
+#[tokio::test]
+#[ignore = "needs sqlite3; run crates/ledger/cluster/test.sh"]
+async fn a_damaged_backup_replaces_no_ledger() {
+    let [back_up, restore] = commands("SQLite");
+    let (folder, path) = sqlite_file();
+    let run = |script: &str| Command::new("sh").args(["-c", script]).current_dir(&folder).output().unwrap();
+    let edge = open(&path).await;
+    pay_all(&edge, &many("kept")).await;
+    assert!(run(&back_up).status.success());
+    edge.close().await.unwrap();
+    let backup = folder.path().join("backup.db");
+    let whole = std::fs::read(&backup).unwrap();
+    let ledger = std::fs::read(&path).unwrap();
+    for (cut, zeros) in [(1, 0), (2048, 0), (4096, 4096)] {
+        std::fs::write(&backup, [&whole[..whole.len() - cut], &vec![0; zeros]].concat()).unwrap();
+        let output = run(&restore);
+        assert!(!output.status.success(), "{cut} {zeros}");
+        assert!(String::from_utf8_lossy(&output.stderr).contains("Nothing was restored"), "{output:?}");
+        assert!(std::fs::read(&path).unwrap() == ledger, "{cut} {zeros}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs sqlite3 and root; run crates/ledger/cluster/test.sh"]
+async fn the_operators_sqliterc_changes_no_backup_or_restore() {
+    let (folder, path) = sqlite_file();
+    std::fs::create_dir(folder.path().join("home")).unwrap();
+    std::fs::write(folder.path().join("home/.sqliterc"), ".headers on\n.mode box\n").unwrap();
+    let run = |script: &str| {
+        // sqlite3 takes the home folder from the user's account, and not from $HOME.
+        let script = format!("mount --bind home \"$(getent passwd $(id -u) | cut -d: -f6)\"\n{script}");
+        let mut shell = Command::new("unshare");
+        assert!(
+            shell.args(["--mount", "sh", "-ec", &script]).current_dir(&folder).status().unwrap().success()
+        );
+    };
+    follow("SQLite", &path, false, run).await;
+}
+
 #[test]
 #[ignore = "needs sqlite3 and root; run crates/ledger/cluster/test.sh"]
 fn a_backup_that_has_no_room_takes_none() {

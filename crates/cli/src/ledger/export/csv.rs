@@ -4,6 +4,7 @@ use std::io::{self, Read};
 
 use anyhow::{Context, Result, ensure};
 use csv::ByteRecord;
+use larkwire_ledger::Key;
 
 use super::{A_NULL, Field, KEY_COLUMNS, LastLine, Row, column};
 
@@ -87,11 +88,19 @@ impl Form {
         if words == *names {
             return Ok(true);
         }
+        let is_identified = |(name, cell): (&String, &[u8])| names_a_row(name.as_bytes()) && is_a_value(cell);
+        if words.len() == names.len()
+            && cells.len() == names.len()
+            && names.iter().zip(cells).any(is_identified)
+        {
+            return Ok(false);
+        }
         let names_a_key = words.iter().any(|word| KEY_COLUMNS.contains(&&**word));
         let shared = words.iter().filter(|word| !word.is_empty() && names.contains(word)).count();
         ensure!(
             !names_a_key && shared < 2,
-            "it looks like a heading with other columns than the first; give each export in a file of its own"
+            "it looks like a heading with other columns than the first; give each export in a file of its own. If it is \
+             a row, export fewer columns, or JSON"
         );
         Ok(false)
     }
@@ -164,6 +173,14 @@ fn is_null(cell: &[u8]) -> bool {
 fn names_a_row(name: &[u8]) -> bool {
     let name = column(name);
     KEY_COLUMNS.contains(&&*name) || name == "attempt"
+}
+
+/// Whether a key or an attempt cannot be a column's name. A name has no digit, or is a short word such as `address1`.
+fn is_a_value(cell: &[u8]) -> bool {
+    let cell = cell.trim_ascii();
+    let is_a_short_word =
+        cell.len() < Key::MIN_BYTES && !cell.first().is_some_and(u8::is_ascii_digit) && !cell.contains(&b'-');
+    cell.iter().any(u8::is_ascii_digit) && !is_a_short_word
 }
 
 fn is_rule(line: &[u8]) -> bool {
