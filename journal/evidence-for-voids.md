@@ -21,7 +21,7 @@ The ledger records the permission, so that losing it is safe. The format stays 3
 
 ## What it costs
 
-- A claim under `settle_path` is about 35 bytes longer. An edge writes three notes to each shard for a new handler, and takes up at most 256 new subjects in a minute.
+- A claim under `settle_path` is about 35 bytes longer. An edge writes three notes to each shard for a new handler, and takes up at most 256 new subjects of a route in a minute.
 - A void takes one to three more reads of its shard. From another machine it takes one more question.
 - A doubt waits for its handler's first success, also after a loss of commits and after a whole retention with none. A payment for a path that no handler serves stays in doubt, as it does with no `settle_path`. `voids --allow` ends both waits.
 - A receipt that no backend holds now [waits for the ledger](bugs/bug-F1272-receipt-before-it-is-durable.md).
@@ -29,6 +29,10 @@ The ledger records the permission, so that losing it is safe. The format stays 3
 ## What is left
 
 - A handler that was proved and then stops keeping rows is believed until its first success. So is code that only the query or the body leads to.
+- A path that no handler serves leaves a doubt (F3387). A rowless handler that charges and dies behind a proxy whose error page is missing gives the same 404 and the same void.
+- A handler that checks a sample's key fails it (F3388). The real key would have to stay readable in the ledger after its payment has finished.
+- A gRPC decline with a library's status needs its mark in a trailer (F3385). A receipt that is too large to send gives `RESOURCE_EXHAUSTED` after a marked head too, at the call and at every question.
+- A lookup-only backend that has dropped a row leaves retries `running` until the result expires (F3391). Its 404 is that of a backend which is starting.
 - A stranger can bar a route on which some path answers with an unmarked 2xx or 3xx.
-- A claim of 0.6.0 names no handler or service. Only `voids --allow` lets it be voided, and then any edge with its route's name can.
+- A claim of 0.6.0 names no handler or service. Its void needs `voids --allow` and a sample of its route and host (F3384). Its summary has the path, but not the pool or the headers, so a proof could be another handler's.
 - If a claim's own backends have never given a result, the sample is one of its route and host, from before the claim if there is one. Two services with the same route and host cannot be told apart then.

@@ -8,4 +8,4 @@ The project's audit found it. The ledger stalled for 2 s, the rider got a 201, a
 
 **Test.** `payment_faults::a_response_that_a_stalled_ledger_lacks_is_withheld_and_replayed_later`.
 
-**Cost.** With no `settle_path`, a rider who has paid waits out a failover of the ledger. A response over 64 KiB breaks off after `running_wait`, and its retry gets `completed`.
+**Cost.** With no `settle_path`, a rider who has paid waits out a failover of the ledger. A response that the ledger would not keep [is exempt](bug-F3382-stall-lost-a-long-receipt.md).

@@ -8,4 +8,4 @@ The outside test that followed other areas' leads found it. One of two backends 
 
 **Test.** `settling::after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt`.
 
-**Cost.** Larkwire's client retries a true 404 that is neither marked nor listed in `refused_statuses`. Asking the very backend that gave it would tell the two apart, but a call cannot be aimed at one backend.
+**Cost.** Larkwire's client retries a true 404 that is neither marked nor listed in `refused_statuses`. [F3383](bug-F3383-true-404-was-unavailable.md) mended that.

@@ -1,5 +1,6 @@
 //! Names the process behind a claim, so that an operator can look for it and say that it is dead.
 
+use std::fs;
 use std::sync::LazyLock;
 
 use nix::unistd::gethostname;
@@ -35,6 +36,20 @@ impl Claimant {
     pub fn id(&self) -> u64 {
         self.id
     }
+}
+
+/// Names this process's network namespace among all of Linux's, since containers can share a host name. It is empty on
+/// other systems.
+pub(crate) fn network() -> &'static str {
+    #[cfg(any(test, feature = "simulation"))]
+    if ACTED.get().is_some() {
+        return "";
+    }
+    static NETWORK: LazyLock<String> = LazyLock::new(|| {
+        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        boot + &fs::read_link("/proc/self/ns/net").unwrap_or_default().to_string_lossy()
+    });
+    &NETWORK
 }
 
 #[cfg(any(test, feature = "simulation"))]

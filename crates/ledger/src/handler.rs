@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::claimant::Claimant;
+use crate::claimant::{self, Claimant};
 use crate::hash::short_hash;
 
 /// The handler that a payment goes to, on a route whose backends can be asked about it.
@@ -40,8 +40,9 @@ impl From<&str> for Handler {
 }
 
 impl Deployment {
-    /// On another machine the same `addresses`, such as a loopback one, may lead to another service.
+    /// On another machine, or in another container, the same `addresses`, such as a loopback one, may lead to another service.
     pub fn new(addresses: &str) -> Self {
-        Self(short_hash("deployment", [Claimant::this_process().machine.as_bytes(), addresses.as_bytes()]))
+        let machine = Claimant::this_process().machine;
+        Self(short_hash("deployment", [&*machine, claimant::network(), addresses].map(str::as_bytes)))
     }
 }

@@ -1,6 +1,6 @@
 //! `larkwire ledger voids`: counts the routes whose voids are barred, and allows a route's voids.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use larkwire_ledger::operator::Operator;
 use serde_json::json;
 
@@ -23,6 +23,13 @@ pub(super) async fn run(args: Args, location: &str) -> Result<Vec<Line>> {
     let mut allowed = None;
     if let Some(route) = args.allow {
         let route = if route.ends_with('/') { route } else { route + "/" };
+        // The ledger has no list of routes, and while one is barred, another name is most likely a slip.
+        let barred = operator.barred_routes().await?;
+        ensure!(
+            barred == 0 || operator.are_voids_barred(&route).await?,
+            "the voids of {route} are not barred. Barred routes: {barred}. {WHERE_NAMED}. Lift those bars before you \
+             allow another route"
+        );
         text = match operator.allow_voids(&route).await? {
             true => format!("Edges believe the voids of {route} again. "),
             false => format!("The voids of {route} were not barred, and now need no proof. "),

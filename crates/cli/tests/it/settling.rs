@@ -160,9 +160,7 @@ async fn an_operator_lifts_the_bar_that_a_careless_handler_has_raised() {
     assert!(text(&site.ledger("voids").await.stdout).contains("barred: 1"));
 
     let misspelt = site.ledger("voids --allow /pay").await;
-    for words in ["were not barred", "barred: 1", "larkwire_voids_barred"] {
-        assert!(text(&misspelt.stdout).contains(words), "{misspelt:?}");
-    }
+    assert!(!misspelt.status.success() && text(&misspelt.stderr).contains("larkwire_voids_barred"));
     assert!(text(&site.ledger("voids --allow /").await.stdout).contains("No route's voids are barred"));
     until_metric(&bystander, "larkwire_voids_barred{route=\"/\"} 0").await;
 }

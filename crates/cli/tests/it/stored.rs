@@ -216,6 +216,16 @@ impl Site {
         self.kill_at_ever_later_moments(migrate).await;
         let said = self.ledger(migrate).await;
         assert_eq!(said.contains("without a trace"), self.release.is_of_format_1(), "{said}");
+        if self.release.settles() {
+            let said = self.ledger(&["voids", "--allow", &format!("{SETTLING}/pay/unnamed/")]).await;
+            assert!(said.contains("again. No route's voids are barred"), "{said}");
+            self.ledger(&["voids", "--allow", SETTLING]).await;
+        }
+        // No void is believed of a claim that is older than the retention, which is a year at most.
+        let is_timely = self.ledger(&["list", "--json"]).await.lines().all(|doubt| {
+            let claimed_at = serde_json::from_str::<Value>(doubt).unwrap()["claimed_at"].as_u64().unwrap();
+            UNIX_EPOCH.elapsed().unwrap().as_secs() < claimed_at + 365 * 24 * 3600
+        });
         let edge = self.start_edge(&payments).await;
         let client = Client::builder()
             .edge(edge.address())
@@ -225,7 +235,7 @@ impl Site {
             .build()
             .unwrap();
 
-        // The edge asks the backend about the others.
+        // The edge settles the others by itself.
         let doubts = self.ledger(&["list", "--json"]).await;
         assert_eq!(
             doubts.lines().filter(|doubt| !doubt.contains(SETTLING)).count(),
@@ -233,17 +243,15 @@ impl Site {
             "{doubts}"
         );
         for payment in &payments {
-            self.check(&client, payment, &tokens).await;
+            self.check(&client, payment, &tokens, is_timely).await;
         }
         if self.release.settles() {
-            let said = self.ledger(&["voids", "--allow", &format!("{SETTLING}/pay/unnamed/")]).await;
-            assert!(said.contains("No route's voids are barred"), "{said}");
             until_metric(&edge, "larkwire_purge_list_position 42").await;
             until_metric(&edge, "larkwire_purge_list_failing 0").await;
         }
     }
 
-    async fn check(&self, client: &Client, payment: &Payment, tokens: &Tokens) {
+    async fn check(&self, client: &Client, payment: &Payment, tokens: &Tokens, is_timely: bool) {
         let first_receipt = format!("first receipt of {}", payment.kind);
         let answer = retry(client, payment, &tokens.payer).await;
         let (expected, runs) = match payment.kind.as_str() {
@@ -256,7 +264,10 @@ impl Site {
             "declined" => (Answer::replay(402, &first_receipt), 0),
             "large" => (Answer::failure(410), 0),
             "imported" => (Answer::failure(410), 0),
-            // The backend voids that attempt, but may have pruned its row long since.
+            "void" if is_timely => {
+                assert_eq!(answer, Answer::new_receipt(), "{payment:?}");
+                (Answer::replay(201, "new receipt"), 1)
+            }
             "doubt" | "void" => {
                 assert_eq!(answer, Answer::failure(502), "{payment:?}");
                 self.free(&payment.key).await;
@@ -334,7 +345,7 @@ impl Site {
         }
         if self.release.settles() {
             settings = format!(
-                "purge_list = {}\n{settings}\n\
+                "key_retention = '365d'\npurge_list = {}\n{settings}\n\
                  [[route]]\nhost = '{SETTLING}'\nsettle_path = '/settle'\n\
                  [[route]]\nhost = '{SETTLING}'\npath = '/pay/unnamed'\nsettle_path = '/settle'\n",
                 json!(self.release.file("purges.txt"))

@@ -89,14 +89,15 @@ type Progressed = Option<Result<Reply, Refusal>>;
 
 impl Call {
     /// Nothing happens until it is polled.
-    pub(crate) fn new(upload: Upload, delivery: Delivery, now: Instant) -> Self {
+    pub(crate) fn new(mut upload: Upload, delivery: Delivery, now: Instant) -> Self {
+        let tried = Tried { only: upload.only_to.take().map(|source| source.0), ..Tried::default() };
         Self {
             delivery,
             upload,
             stage: Stage::Placing(Placing::first(now)),
             due: now,
             history: History::default(),
-            tried: Tried::default(),
+            tried,
             room: None,
             wait: None,
             hedge: None,

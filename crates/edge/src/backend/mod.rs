@@ -66,5 +66,5 @@ pub(crate) use self::registry::Backends;
 pub(crate) use self::reply::{Relayed, Reply, UploadAtRisk};
 pub(crate) use self::transport::Ending;
 pub(crate) use self::unattended::Caretaker;
-pub(crate) use self::upload::Upload;
+pub(crate) use self::upload::{Source, Upload};
 pub(crate) use self::usage::Usage;

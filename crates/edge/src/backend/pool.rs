@@ -42,6 +42,8 @@ pub(crate) struct Pool {
 /// Where a request has been already.
 #[derive(Default)]
 pub(super) struct Tried {
+    /// No other will do.
+    pub(super) only: Option<Arc<Backend>>,
     /// These are not tried again.
     pub(super) unreachable: Vec<Arc<Backend>>,
     /// These are, if no other is alive.
@@ -218,6 +220,7 @@ impl Pool {
             (delivery != Delivery::Keyed || upstream.backend.health() != Health::Failing)
                 && (is_harmless || !upstream.backend.condition().is_mute)
                 && !is_among(upstream, &tried.unreachable)
+                && tried.only.as_ref().is_none_or(|only| Arc::ptr_eq(only, &upstream.backend))
         };
         let has_failed = |upstream: &Upstream| is_among(upstream, &tried.failed);
         if self.has_trials.load(Relaxed)

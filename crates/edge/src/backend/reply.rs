@@ -19,7 +19,7 @@ use super::order::Order;
 use super::response_head::{Audience, ResponseHead};
 use super::transport::{Ending, Reach};
 use super::tunnel;
-use super::upload::Content;
+use super::upload::{Content, Source};
 use super::upstream::Afterwards;
 use crate::head::Flow;
 use crate::headers::Removed;
@@ -34,6 +34,8 @@ pub(crate) struct Reply {
     pub(crate) ending: Ending,
     /// An earlier copy of the request broke off, and may have run.
     pub(crate) is_repeat: bool,
+    /// Only a payment's has one.
+    source: Option<Source>,
 }
 
 /// A [`Reply`] in the types of the `http` crate.
@@ -41,6 +43,7 @@ pub(crate) struct Relayed {
     pub(crate) response: Response<Body>,
     pub(crate) ending: Ending,
     pub(crate) is_repeat: bool,
+    pub(crate) source: Option<Source>,
 }
 
 /// Marks a success whose upload may yet be lost. Nothing shows that a handler has read a body, and its server
@@ -77,13 +80,14 @@ impl Reply {
     }
 
     fn new(head: ResponseHead, body: ReplyBody, ending: Ending, is_repeat: bool) -> Self {
-        Self { status: head.status, fields: head.fields, body, ending, is_repeat }
+        Self { status: head.status, fields: head.fields, body, ending, is_repeat, source: None }
     }
 }
 
 impl From<Reply> for Relayed {
-    fn from(reply: Reply) -> Self {
-        Self { ending: reply.ending, is_repeat: reply.is_repeat, response: reply.into_response() }
+    fn from(mut reply: Reply) -> Self {
+        let source = reply.source.take();
+        Self { ending: reply.ending, is_repeat: reply.is_repeat, source, response: reply.into_response() }
     }
 }
 
@@ -104,6 +108,7 @@ impl Answered<'_> {
         }
         let ending = connection.ending();
         let is_repeat = self.is_repeat;
+        let source = (delivery == Delivery::Keyed).then(|| Source(slot.backend().clone()));
         // With no body to follow, the head is the response's end.
         let head_is_success = self.content != Content::Stream
             || semantics::is_bodiless(request.method == Method::HEAD, head.status);
@@ -111,7 +116,7 @@ impl Answered<'_> {
         let awaits_end = self.awaits_end(&head, &plan) && !connection.has_ended();
         if !awaits_upload && !awaits_end {
             let body = Download::begin(connection, slot, Body::empty(), plan);
-            return Relaying::Now(Ok(Reply::new(head, body, ending, is_repeat)));
+            return Relaying::Now(Ok(Reply { source, ..Reply::new(head, body, ending, is_repeat) }));
         }
         let share = self.order.share();
         Relaying::Later(Box::pin(async move {
@@ -125,7 +130,7 @@ impl Answered<'_> {
                 early.read_on(&mut connection, plan.body_timeout).await?;
             }
             let body = Download::after(early, connection, slot, plan);
-            Ok(Reply::new(head, body, ending, is_repeat))
+            Ok(Reply { source, ..Reply::new(head, body, ending, is_repeat) })
         }))
     }
 

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 
 use super::connection::Unprocessed;
 use super::delivery::Harmless;
+use super::health::Backend;
 use super::reuse::Leftover;
 use crate::buffer::SMALL_BODY_BYTES;
 use crate::progress::Progress;
@@ -26,7 +27,12 @@ pub(crate) struct Upload {
     /// A payment's claim, and whether it stands at the time when that is awaited.
     tenure: Option<BoxFuture<'static, (Tenure, bool)>>,
     stall: Option<Arc<Notify>>,
+    pub(super) only_to: Option<Source>,
 }
+
+/// The backend that gave a response, to which another request can be sent.
+#[derive(Clone)]
+pub(crate) struct Source(pub(super) Arc<Backend>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Content {
@@ -47,7 +53,15 @@ impl Upload {
 
     pub(crate) fn whole(whole: Whole) -> Self {
         let (body, progress) = open(&whole);
-        Self { next: Some(body), whole: Some(whole), progress, departure: None, tenure: None, stall: None }
+        Self {
+            next: Some(body),
+            whole: Some(whole),
+            progress,
+            departure: None,
+            tenure: None,
+            stall: None,
+            only_to: None,
+        }
     }
 
     /// A payment's, which leaves only while its claim stands.
@@ -58,6 +72,11 @@ impl Upload {
     /// Has `stall` told if the request waits at a backend that has stopped answering, while another could.
     pub(crate) fn reporting_stall(self, stall: Arc<Notify>) -> Self {
         Self { stall: Some(stall), ..self }
+    }
+
+    /// Lets the request go to no other backend than the one, if any, that is given.
+    pub(crate) fn only_to(self, only_to: Option<Source>) -> Self {
+        Self { only_to, ..self }
     }
 
     pub(super) fn reports_stall(&self) -> bool {
@@ -73,7 +92,15 @@ impl Upload {
     /// A body that comes from the client as it is sent.
     pub(crate) fn stream(body: Body) -> Self {
         let (body, progress) = Progress::of(body);
-        Self { next: Some(body), whole: None, progress, departure: None, tenure: None, stall: None }
+        Self {
+            next: Some(body),
+            whole: None,
+            progress,
+            departure: None,
+            tenure: None,
+            stall: None,
+            only_to: None,
+        }
     }
 
     pub(super) fn departure(&mut self) -> Departure {

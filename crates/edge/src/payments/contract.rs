@@ -17,7 +17,7 @@ use super::keyed::Keyed;
 use super::marks::Marks;
 use super::streaming::{Ended, Reply};
 use super::turns::Turns;
-use crate::backend::{self, Delivery, Relayed, Upload};
+use crate::backend::{self, Delivery, Relayed, Source, Upload};
 use crate::head::Head;
 use crate::refusal::Refusal;
 use crate::routes::{NO_PEER, Route};
@@ -92,10 +92,15 @@ impl<'a> Asking<'a> {
     }
 
     pub(super) async fn ask(self) -> Heard {
+        self.ask_at(None).await
+    }
+
+    /// Asks that one `backend`, or else any of the route's.
+    pub(super) async fn ask_at(self, backend: Option<Source>) -> Heard {
         let Some((head, body)) = self.request() else { return Heard::Nothing };
         let stall = Arc::new(Notify::new());
-        let call =
-            self.route.send(&head, Upload::whole(body).reporting_stall(stall.clone()), Delivery::Keyed);
+        let upload = Upload::whole(body).reporting_stall(stall.clone()).only_to(backend);
+        let call = self.route.send(&head, upload, Delivery::Keyed);
         let relayed = tokio::select! {
             biased;
             relayed = timeout_at(self.until, call) => relayed,

@@ -12,7 +12,7 @@ use super::streaming::Ended;
 use super::unfinished::Unfinished;
 use super::{stored, trip};
 
-/// How long a client waits for the ledger, if its backend keeps the result too.
+/// How long a client waits for the ledger, unless that is to hold the only copy of its response.
 pub(super) const STORE_WAIT: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
@@ -54,6 +54,11 @@ impl Receipt {
             response,
             ends_a_doubt: trip::ends_a_doubt(ended),
         }
+    }
+
+    /// Whether the ledger is to keep the response, and not only its status.
+    pub(super) fn has_response(&self) -> bool {
+        self.response.is_some()
     }
 
     /// Gives nothing if the ledger is out of reach, or another attempt has yet to end.

@@ -178,6 +178,7 @@ impl Run<'_> {
             reply,
             lane: payments.turns.lane(keyed.peer),
         };
+        let source = sent.as_ref().ok().and_then(|relayed| relayed.source.clone());
         let trip = match (sent, &inquiry) {
             (Err(refusal), _) => Trip::failed(refusal),
             (Ok(relayed), Some(_)) => arrival.judge_by_contract(relayed, || payments.bar_voids(route)).await,
@@ -200,6 +201,10 @@ impl Run<'_> {
             }
             (Trip::Unknown { cause, .. }, None) => return self.leave_in_doubt(cause, cause),
             (Trip::Unknown { cause, objection }, Some(inquiry)) => {
+                let objection = match objection {
+                    Some(it) => Some(Box::pin(payments.weigh_objection(it, source, inquiry, route)).await),
+                    None => None,
+                };
                 let pursuit = Pursuit::new(Instant::now(), *route.rules.payments.running_wait);
                 let client = reply.is_awaited().then_some(keyed);
                 match Box::pin(payments.pursue_own(inquiry, route, client, pursuit)).await {
@@ -240,24 +245,26 @@ impl Run<'_> {
     }
 
     /// A client gets a response's end only once that would outlast this edge: the ledger has it, or it `is_named`, and so
-    /// in the backend's row.
+    /// in the backend's row. One that no retry can get never would, so withholding it could only lose it.
     async fn store(&self, claim: Claim, ended: Ended, is_named: bool) -> End {
         let Self { payments, keyed, bid, route } = *self;
         self.advise(ended.response.status());
         let mut receipt = Receipt::new(claim, &ended, is_named, keyed);
         let _timer = payments.metrics.time_ledger(Step::Store);
-        let patience = if is_named { STORE_WAIT } else { STORE_WAIT.max(*route.rules.payments.running_wait) };
-        let is_durable = match timeout(patience, receipt.file(&payments.ledger, &keyed.attempt, bid)).await {
+        let needs_the_ledger = !is_named && receipt.has_response();
+        let patience =
+            if needs_the_ledger { STORE_WAIT.max(*route.rules.payments.running_wait) } else { STORE_WAIT };
+        let may_end = match timeout(patience, receipt.file(&payments.ledger, &keyed.attempt, bid)).await {
             Ok(Filing::Done) => true,
             Ok(Filing::Displaced) => return End::Lost,
             Err(_) => {
                 let filing = receipt.file_later(payments.ledger.clone(), keyed.attempt.clone(), bid.clone());
                 payments.filings.spawn_local(filing);
-                is_named
+                !needs_the_ledger
             }
         };
         payments.metrics.payments_executed.inc();
-        End::Collected(if is_durable { Ok(ended.response) } else { Err(Refusal::RUNNING) })
+        End::Collected(if may_end { Ok(ended.response) } else { Err(Refusal::RUNNING) })
     }
 
     /// A stored 401 keeps its key from ever paying, which an operator who has stated nothing may not expect.

@@ -11,6 +11,7 @@ use super::keyed::Keyed;
 use super::pursuit::{Next, OpenClaim, Pursuit};
 use super::receipt::STORE_WAIT;
 use super::{Buffered, Payments, grpc, handler, stored};
+use crate::backend::Source;
 use crate::buffer::Buffer;
 use crate::metrics::Settling;
 use crate::refusal::{Answer, Refusal};
@@ -103,7 +104,27 @@ impl Payments {
         }
     }
 
-    /// Ends the request's own claim. `objection` is the backend's response, if it found fault with the request.
+    /// Gives a backend's objection the verdict that it is to have if its attempt proves void.
+    ///
+    /// A backend that is starting gives 404 to every request. So a 404 speaks of this one only if its `source` can
+    /// answer a question at once.
+    pub(super) async fn weigh_objection(
+        &self,
+        mut objection: Response<Buffer>,
+        source: Option<Source>,
+        inquiry: &Inquiry,
+        route: &Route,
+    ) -> Response<Buffer> {
+        let asking = Asking::new(inquiry.question(), route, Instant::now() + STORE_WAIT, None, &self.turns);
+        let is_lasting =
+            objection.status() != StatusCode::NOT_FOUND || matches!(asking.ask_at(source).await, Heard::Void);
+        let verdict = if is_lasting { Verdict::Invalid } else { Verdict::Unavailable };
+        objection.headers_mut().insert(VERDICT, verdict.into());
+        objection
+    }
+
+    /// Ends the request's own claim. `objection` is the backend's response, if it found fault with the request. It has
+    /// been [weighed](Self::weigh_objection).
     pub(super) async fn end_own(
         &self,
         inquiry: &Inquiry,
@@ -127,13 +148,7 @@ impl Payments {
             }
             Finding::Void(void) => match (timeout(STORE_WAIT, void.free()).await, objection) {
                 (Ok(Ok(Freed::Succeeded)), _) => End::Again,
-                (_, Some(mut refusal)) => {
-                    // A backend that is starting, or a proxy that lacks it, gives 404 to a sound request.
-                    let may_pass = refusal.status() == StatusCode::NOT_FOUND;
-                    let verdict = if may_pass { Verdict::Unavailable } else { Verdict::Invalid };
-                    refusal.headers_mut().insert(VERDICT, verdict.into());
-                    End::Replaced(Ok(refusal.map(Body::from)))
-                }
+                (_, Some(refusal)) => End::Replaced(Ok(refusal.map(Body::from))),
                 (_, None) => End::Replaced(Err(Refusal::VOIDED)),
             },
             Finding::Gone => End::Lost,

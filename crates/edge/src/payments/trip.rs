@@ -63,7 +63,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
     /// one anyway, and `on_unnamed_success` hears of it as soon as that is known.
     pub(super) async fn judge_by_contract(self, relayed: Relayed, on_unnamed_success: impl Fn()) -> Trip {
         let Self { claim, head, is_grpc_call, route, reply, lane } = self;
-        let Relayed { mut response, ending, is_repeat } = relayed;
+        let Relayed { mut response, ending, is_repeat, .. } = relayed;
         let in_head = Marks::take(response.headers_mut());
         let status = response.status();
         let is_grpc = grpc::has_status(&response);
@@ -122,7 +122,7 @@ impl<L: Future<Output = Lane>> Arrival<'_, L> {
     /// For any other claim. What a proxy may have made is a result only if it names an attempt.
     pub(super) async fn judge_by_status(self, relayed: Relayed) -> Trip {
         let Self { claim, is_grpc_call, route, reply, lane, .. } = self;
-        let Relayed { mut response, ending, is_repeat } = relayed;
+        let Relayed { mut response, ending, is_repeat, .. } = relayed;
         let in_head = Marks::take(response.headers_mut());
         let is_named = in_head.author(claim.attempt()).is_some();
         // An earlier copy or attempt may have run, and few answers speak for that one too. A mark says only that this

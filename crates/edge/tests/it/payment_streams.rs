@@ -134,15 +134,12 @@ async fn a_response_that_keeps_to_the_stall_limits_is_no_doubt_however_long_it_t
 }
 
 #[tokio::test]
-async fn a_response_that_no_retry_can_get_sits_out_a_stall_of_the_ledger_for_running_wait() {
-    let (site, mut backend) = Site::with_mock("running_wait = '1h'").await;
+async fn a_stalled_ledger_does_not_cost_a_response_that_no_retry_can_get() {
+    let (site, mut backend) = Site::with_mock("").await;
     let first = site.send(payment());
     let exchange = backend.next().await;
-    let lock = site.lock_ledger();
+    let _lock = site.lock_ledger();
     exchange.ok(&"r".repeat(70_000)).await;
-    sleep(Duration::from_secs(3)).await;
-    assert!(!first.is_finished());
-    drop(lock);
     assert_eq!(first.await.unwrap().body.len(), 70_000);
 }
 

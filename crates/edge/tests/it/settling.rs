@@ -118,12 +118,14 @@ async fn after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt() {
     let mut attempts = Vec::new();
     let again = (503, Some(Unavailable));
     for (status, expected) in
-        [(500, again), (409, again), (422, (422, Some(Invalid))), (404, (404, Some(Unavailable)))]
+        [(500, again), (409, again), (422, (422, Some(Invalid))), (404, (404, Some(Invalid)))]
     {
         let sent = site.send(payment());
         let (call, attempt) = forward(&mut backend).await;
         call.respond(format!("HTTP/1.1 {status} \r\ncontent-length: 3\r\n\r\nwhy")).await;
-        question(&mut backend, &attempt).await.respond(void(&attempt)).await;
+        for _ in 0..if status == 404 { 2 } else { 1 } {
+            question(&mut backend, &attempt).await.respond(void(&attempt)).await;
+        }
         let answer = sent.await.unwrap();
         assert_eq!(answer.gist(), expected);
         match status {
@@ -135,6 +137,26 @@ async fn after_a_void_the_request_is_refused_and_a_retry_is_a_new_attempt() {
         assert!(!attempts.contains(&attempt));
         attempts.push(attempt);
     }
+}
+
+#[tokio::test]
+async fn a_404_is_not_final_if_its_backend_gives_the_same_to_a_question() {
+    let missing = "HTTP/1.1 404 \r\ncontent-length: 0\r\n\r\n";
+    let [mut first, mut second] = [Mock::start(), Mock::start()];
+    let site = allowed(Site::start(&one_route(&[&first.url, &second.url], SETTLES)).await).await;
+    let sent = site.send(payment());
+    let ((call, attempt), is_first) = tokio::select! {
+        call = forward(&mut first) => (call, true),
+        call = forward(&mut second) => (call, false),
+    };
+    call.respond(missing).await;
+    question(if is_first { &mut first } else { &mut second }, &attempt).await.respond(missing).await;
+    let asked = tokio::select! {
+        asked = question(&mut first, &attempt) => asked,
+        asked = question(&mut second, &attempt) => asked,
+    };
+    asked.respond(void(&attempt)).await;
+    assert_eq!(sent.await.unwrap().gist(), (404, Some(Unavailable)));
 }
 
 #[tokio::test]

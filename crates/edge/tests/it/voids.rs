@@ -8,7 +8,7 @@ use larkwire::payment::Verdict::{self, Running, Unavailable};
 use larkwire_ledger::operator::Operator;
 
 use crate::settling::{IMPATIENT, NOT_YET, field, forward, operator, question, result, void};
-use crate::support::{Mock, PAID, Site, eventually, one_route, request};
+use crate::support::{Mock, PAID, Site, eventually, one_route, request, with};
 
 fn pay_at(target: &str) -> Request<Body> {
     let key = format!("{:032x}", rand::random::<u128>());
@@ -191,4 +191,39 @@ async fn a_sweep_asks_a_canary_if_the_routes_own_pool_does_not_answer() {
     let attempt = leave(&site, &mut canary).await;
     question(&mut canary, &attempt).await.respond(result(201, &attempt, "paid")).await;
     eventually("the result", async || claims(&site).await == 0).await;
+}
+
+#[tokio::test]
+async fn a_proof_covers_no_other_version_of_the_api() {
+    let (site, mut backend) = Site::with_mock(IMPATIENT).await;
+    pay_soundly(&site, &mut backend, "/pay").await;
+    let sent = site.send(with(pay_at("/pay"), &[("api-version", "1")]));
+    let (_, attempt) = forward(&mut backend).await;
+    question(&mut backend, &attempt).await.respond(void(&attempt)).await;
+    assert_eq!(sent.await.unwrap().verdict, Some(Running));
+}
+
+#[tokio::test]
+async fn a_proxy_that_gets_another_constant_header_may_lead_to_another_service() {
+    let mut proxy = Mock::start();
+    let url = proxy.url.clone();
+    let service =
+        |name| one_route(&[&url], &format!("{IMPATIENT}\nrequest_headers.set = {{ x-service = '{name}' }}"));
+    let rides = Site::start(&service("rides")).await;
+    pay_soundly(&rides, &mut proxy, "/pay").await;
+    leave(&rides, &mut proxy).await;
+    let shop = rides.sibling(&service("shop")).await;
+    let answer = async {
+        loop {
+            let asked = proxy.next().await;
+            let is_shops = field(&asked, "x-service") == "shop";
+            let answer = if is_shops { void(&field(&asked, "larkwire-settle")) } else { NOT_YET.into() };
+            asked.respond(answer).await;
+        }
+    };
+    tokio::select! {
+        () = shop.metric("larkwire_settle_questions_total{answer=\"unproven_void\"} 1") => {}
+        () = answer => {}
+    }
+    assert_eq!(claims(&rides).await, 1);
 }

@@ -11,6 +11,11 @@ impl Operator {
         Ok(gather(&mut self.stores).await?.count())
     }
 
+    /// Whether the voids of `route` are barred.
+    pub async fn are_voids_barred(&mut self, route: &str) -> Result<bool, Error> {
+        Ok(gather(&mut self.stores).await?.is_barred(route))
+    }
+
     /// Lets edges believe the voids of `route` with no proof of its handlers, and returns whether they were barred. That
     /// lasts until a new bar, or until the ledger loses commits.
     ///

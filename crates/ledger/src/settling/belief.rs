@@ -54,19 +54,24 @@ impl Inquiry {
         if self.has_outlived_its_row(&view) && Safeguard::TimelyVoid.holds() {
             return Ok(Belief::TooLate);
         }
-        let Some(forward) = self.forward else {
-            return Ok(if is_allowed { Belief::Void(Void(self)) } else { Belief::Unproven });
+        let claimed_at = match self.forward {
+            Some(forward) => {
+                let handler = Subject::handler(&forward);
+                if !is_allowed && handler.read(self.driver(), era, forward.clock).await?.is_none() {
+                    return Ok(Belief::Unproven);
+                }
+                if deployment == forward.deployment || !Safeguard::SameService.holds() {
+                    return Ok(Belief::Void(Void(self)));
+                }
+                forward.clock
+            }
+            // It names no handler and no backends. An allowance stands in only for the handler's proof.
+            None if is_allowed => view.clock.now - clock::millis(self.age()),
+            None => return Ok(Belief::Unproven),
         };
-        if !is_allowed && Subject::handler(&forward).read(self.driver(), era, forward.clock).await?.is_none()
-        {
-            return Ok(Belief::Unproven);
-        }
-        if deployment == forward.deployment || !Safeguard::SameService.holds() {
-            return Ok(Belief::Void(Void(self)));
-        }
         // An edge may die before its own backends have given a result.
-        for subject in Subject::service(self, &forward) {
-            if let Some(note) = subject.read(self.driver(), era, forward.clock).await? {
+        for subject in Subject::service(self) {
+            if let Some(note) = subject.read(self.driver(), era, claimed_at).await? {
                 return Ok(Belief::IfShared(Sample { inquiry: self, note }));
             }
         }

@@ -38,17 +38,19 @@ pub(super) struct Subject(u64);
 impl Inquiry {
     /// Notes that the backend has named this attempt in a result. The notes commit before any later work.
     pub fn prove(&self) {
-        let Some(forward) = self.forward else { return };
         let Ok(layout) = self.ledger.shards.layout() else { return };
         let note = Note { payment: self.question.payment(), attempt: self.question.attempt() };
-        let [here, anywhere] = Subject::service(self, &forward);
+        let handler = self.forward.as_ref().map(Subject::handler);
+        let subjects = Vec::from_iter(Subject::service(self).into_iter().chain(handler));
         let now = Instant::now();
         for (shard, driver) in self.ledger.shards.drivers.iter().enumerate() {
             let Some(view) = layout.view(shard) else { continue };
             let life = Duration::from_millis(view.retention.cast_unsigned()) / RENEWALS;
-            for subject in [here, anywhere, Subject::handler(&forward)] {
+            for subject in &subjects {
                 let prefix = subject.prefix(era(layout.charter(), shard, &view));
-                if driver.reach().is_some() && self.ledger.proofs.lock().take_due(prefix, shard, now, life) {
+                if driver.reach().is_some()
+                    && self.ledger.proofs.lock().of(&self.route).take_due(prefix, shard, now, life)
+                {
                     // Each note has an address of its own, since PostgreSQL fails a batch that races another to one row.
                     let row = Settled { record: record::write(&note), at: 0, is_kept: false, is_old: false };
                     driver.send(Op::Key(address(prefix, random::number()), KeyOp::Put(row)));
@@ -63,11 +65,12 @@ impl Subject {
         Self(forward.handler)
     }
 
-    /// The claim's route and host, from the narrowest: at the backends that it went to, and at any.
-    pub(super) fn service(inquiry: &Inquiry, forward: &Forward) -> [Self; 2] {
+    /// The claim's route and host, from the narrowest: at the backends that it went to, if it names them, and at any.
+    pub(super) fn service(inquiry: &Inquiry) -> Vec<Self> {
         let [route, host] = [&inquiry.route, inquiry.question.key().host()].map(str::as_bytes);
-        [&forward.deployment.0.to_be_bytes()[..], &[]]
-            .map(|backends| Self(short_hash("service", [route, host, backends])))
+        let at = |backends: &[u8]| Self(short_hash("service", [route, host, backends]));
+        let own = inquiry.forward.map(|forward| at(&forward.deployment.0.to_be_bytes()));
+        own.into_iter().chain([at(&[])]).collect()
     }
 
     fn prefix(self, era: i64) -> u64 {
