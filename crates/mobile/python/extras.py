@@ -235,9 +235,9 @@ def _version(source: Any) -> tuple[int, int] | None:
 
 
 async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
-    if _version(pieces) and isinstance(getattr(pieces, "file", pieces), io.BufferedRandom):
+    if _version(pieces) and isinstance(file := getattr(pieces, "file", pieces), io.BufferedRandom):
         # What the app has just written must not pass for a change.
-        pieces.flush()
+        file.flush()
     version = _version(pieces)
     if isinstance(pieces, io.RawIOBase | io.BufferedIOBase):
         if id(pieces) in _spent_files:

@@ -1,5 +1,5 @@
 # generate.sh appends this to the generated module.
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
 from typing import Any
 
 
@@ -8,7 +8,8 @@ def _send_outbox(self: Any, client: Any, headers: Iterable[Any] = ()) -> AsyncIt
 
     It raises an `OutboxError` if one has to stay. An entry is deleted only when the loop comes round for the next.
     """
-    return globals()["_Unbroken"](_reports(self, client, list(headers)), globals()["OutboxError"].Cancelled)
+    unbroken: Callable[..., AsyncIterator[Any]] = globals()["_Unbroken"]
+    return unbroken(_reports(self, client, list(headers)), globals()["OutboxError"].Cancelled)
 
 
 async def _reports(outbox: Any, client: Any, headers: list[Any]) -> AsyncGenerator[Any, None]:
