@@ -144,7 +144,9 @@ impl<S: FnMut(Exchange) -> Option<F>, F: Future<Output = ()>> Dispatcher<S, F> {
         }
         let idlers = self.idlers.poll(cx, self.now);
         for connection in idlers.iter().flat_map(|handle| &self.connections[handle.0]) {
-            connection.session.lock().rest();
+            let mut state = connection.session.lock();
+            state.rest();
+            connection.quota.account.settle(&mut state.h3);
         }
         if !idlers.is_empty() && self.idlers.are_all_named() {
             self.tasks.rest();

@@ -136,6 +136,11 @@ impl Quic {
         if long_lost > 0 {
             self.path.mtu.on_long_lost(self.now, long_lost);
         }
+        self.forget_settled(overtaken_until);
+    }
+
+    /// Forgets the packets whose fates are known. The suspects that left by `overtaken_until` are lost for good.
+    pub(super) fn forget_settled(&mut self, overtaken_until: Option<Time>) {
         self.path.sent.trim(overtaken_until, |packet| {
             self.path.radio.on_lost(packet);
             self.path.controller.on_lost(self.now, &packet.sent);

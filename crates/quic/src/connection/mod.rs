@@ -204,8 +204,13 @@ impl Quic {
         self.streams.prefetch();
     }
 
-    /// Gives back the memory that only saves a busy connection time. It changes nothing that the peer can see.
+    /// Gives back the memory that only a busy connection needs. Call it after a long pause.
     pub fn rest(&mut self) {
+        // Only a later packet's acknowledgement would settle the suspects of the last burst, and none is coming.
+        if self.path.sent.is_idle() {
+            self.forget_settled(Some(self.now));
+        }
+        self.on_other_paths(|path| path.sent.is_idle(), |quic| quic.forget_settled(Some(quic.now)));
         self.keys.iter_mut().for_each(OneRttKeys::rest);
         self.paths_mut().for_each(|path| path.sent.rest());
         self.streams.rest();

@@ -244,3 +244,15 @@ fn sending_resumes_when_a_long_flight_of_small_packets_is_lost() {
     (0..100).for_each(|_| rig.round_trip());
     assert_eq!(rig.quic().memory().unacked, 0);
 }
+
+#[test]
+fn a_rest_frees_the_record_of_a_burst_that_ended_with_losses() {
+    let mut rig = standard(Server);
+    let numbers: Vec<_> = (0..100).map(|_| ping(&mut rig)).collect();
+    rig.wait(ms(20));
+    rig.send([Frame::ack_of(numbers[50..].iter().copied())]);
+    rig.wait(ms(5000));
+    assert!(rig.quic().memory().sent_packets > 0, "the lost packets might only have been overtaken");
+    rig.quic().rest();
+    assert_eq!(rig.quic().memory().sent_packets, 0);
+}
