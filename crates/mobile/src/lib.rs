@@ -248,7 +248,7 @@ impl Client {
                 *request.method_mut() = Query::METHOD;
                 request.headers_mut().insert(QUERY, Query::Stamp.into());
                 // Its failure says nothing of the app's request.
-                _ = client.send(request.clone()).await;
+                _ = client.send_unrecorded(request.clone()).await;
             }
             peer::of(&client, &request).await
         })

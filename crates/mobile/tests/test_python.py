@@ -41,6 +41,12 @@ class Binding(unittest.IsolatedAsyncioTestCase):
     async def get(self, path, **fields):
         return (await self.client.send(Request(url=URL + path, **fields))).body
 
+    async def test_the_bindings_own_question_to_an_edge_leaves_no_record(self):
+        records = self.client.records()
+        self.assertIsNotNone(await self.client.live_peer(Request(url=URL + "/")))
+        await self.get("/")
+        self.assertEqual((await anext(records)).method, "GET")
+
     async def count(self):
         return int(await self.get(f"/count/{self.name}"))
 

@@ -122,15 +122,25 @@ impl Client {
     /// Dropping the future or the response's body cancels the request.
     pub async fn send(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
         // An app's future holds this one, and is copied whole at each move and spawn.
-        Box::pin(self.run(request.map(Into::into))).await
+        Box::pin(self.run(request.map(Into::into), self.routes.context().readers.clone())).await
     }
 
-    async fn run(&self, mut request: Request<Body>) -> Result<Response<Body>, Error> {
+    /// For a wrapper's own question, which is no request of the app's: [`Self::send`] that leaves no [`Record`].
+    #[doc(hidden)]
+    pub async fn send_unrecorded(&self, request: Request<impl Into<Body>>) -> Result<Response<Body>, Error> {
+        Box::pin(self.run(request.map(Into::into), record::Readers::default())).await
+    }
+
+    async fn run(
+        &self,
+        mut request: Request<Body>,
+        readers: record::Readers,
+    ) -> Result<Response<Body>, Error> {
         let log = Log::new(request.method(), request.uri());
         if let Some(recorder) = request.extensions_mut().remove::<Recorder>() {
             recorder.follow(&log);
         }
-        let closer = Closer::new(log.clone(), self.routes.context().readers.clone());
+        let closer = Closer::new(log.clone(), readers);
         let call = Call::new(&self.routes, request, log).await;
         closer.follow(match call {
             Ok(call) => download::fetch(call).await,
