@@ -3,6 +3,7 @@ import asyncio
 import contextlib
 import contextvars
 import ctypes
+import hashlib
 import http.client
 import inspect
 import io
@@ -234,11 +235,29 @@ def _version(source: Any) -> tuple[int, int] | None:
     return (status.st_size, status.st_mtime_ns) if stat.S_ISREG(status.st_mode) else None
 
 
+async def _digest(descriptor: int, start: int, end: int) -> bytes:
+    """Of that part of a file. It leaves the file's position alone, so a cancel need not wait for it."""
+    digest, step = hashlib.sha256(), 1 << 20
+
+    def add(offset: int) -> None:
+        digest.update(os.pread(descriptor, min(step, end - offset), offset))
+
+    for offset in range(start, end, step):
+        await asyncio.to_thread(add, offset)
+    return digest.digest()
+
+
 async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
     if _version(pieces) and isinstance(file := getattr(pieces, "file", pieces), io.BufferedRandom):
         # What the app has just written must not pass for a change.
         file.flush()
     version = _version(pieces)
+    # A write through a memory mapping may move none of the file's times.
+    part = None
+    file = getattr(pieces, "file", pieces)
+    if version and isinstance(file, io.FileIO | io.BufferedReader | io.BufferedRandom) and file.seekable():
+        part = (file.fileno(), file.tell(), version[0])
+    digest = await _digest(*part) if part else None
     if isinstance(pieces, io.RawIOBase | io.BufferedIOBase):
         if id(pieces) in _spent_files:
             raise ValueError("an earlier upload has read from this file, which cannot be rewound")
@@ -257,7 +276,8 @@ async def _in_turn(pieces: Iterable[bytes], call: Any) -> AsyncIterator[bytes]:
         for piece in pieces:
             yield piece
     # A file that is truncated just ends.
-    if version and _version(pieces) not in (version, None):
+    now = _version(pieces)
+    if version and now and (now != version or (part and await _digest(*part) != digest)):
         raise OSError("the file has changed during its upload")
 
 

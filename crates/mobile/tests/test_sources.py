@@ -5,6 +5,7 @@ import contextlib
 import gzip
 import http.client
 import io
+import mmap
 import os
 import socket
 import tempfile
@@ -131,6 +132,21 @@ class Sources(unittest.IsolatedAsyncioTestCase):
             call = self.client.upload(self.post("upload"))
             with Photo(file.name) as photo, self.assertRaisesRegex(OSError, "has changed"):
                 await call.write_all(photo)
+
+    async def test_a_file_that_changes_through_a_mapping_is_not_sent_as_a_mix(self):
+        class Track(io.FileIO):
+            def read(self, size):
+                data = super().read(size)
+                mapping[:] = b"b" * len(mapping)
+                os.utime(self.name, ns=(0, 0))
+                return data
+
+        with tempfile.NamedTemporaryFile() as file:
+            file.truncate(1 << 20)
+            with mmap.mmap(file.fileno(), 0) as mapping, Track(file.name) as track:
+                os.utime(file.name, ns=(0, 0))
+                with self.assertRaisesRegex(OSError, "has changed"):
+                    await self.upload(track)
 
     async def test_limit_a_swallowed_failure_with_no_length_ends_as_a_whole_source_does(self):
         def whole():
