@@ -44,7 +44,7 @@ enum Event {
 impl Early {
     /// For a response whose request has been written.
     pub(super) fn new(share: Share) -> Self {
-        Self { tape: Tape::backlog(share), trailers: None, reading: Reading::On }
+        Self { tape: Tape::dispensable_backlog(share), trailers: None, reading: Reading::On }
     }
 
     /// Returns once the backend has all of the request, or has declined the rest. It may stall for `limit`.

@@ -88,13 +88,13 @@ impl Disk {
         self.stated_budget.map_or(u64::MAX, |budget| (budget / 2).saturating_sub(BLOCK_BYTES))
     }
 
-    pub(super) fn would_pass_half(&self, more: u64) -> bool {
-        more.saturating_add(self.used() + BLOCK_BYTES) > self.budget() / 2
+    pub(super) fn would_pass_part(&self, divisor: u64, more: u64) -> bool {
+        more.saturating_add(self.used() + BLOCK_BYTES) > self.budget() / divisor
     }
 
-    /// Measures a default budget again if `more` bytes would take half of it, which is where refusals begin.
+    /// Measures a default budget again if `more` bytes would take a quarter of it, which is where refusals begin.
     pub(super) async fn review_budget(self: &Arc<Self>, more: u64) {
-        if self.stated_budget.is_none() && self.would_pass_half(more) {
+        if self.stated_budget.is_none() && self.would_pass_part(4, more) {
             let this = self.clone();
             // If the disk does not answer, the last figure stands.
             if let Ok(free) = Box::pin(self.call(move || free_space(&this.folder))).await {

@@ -42,7 +42,8 @@ pub(crate) struct Tape {
     most_in_memory: usize,
     /// When the tail began, if the body has a length. One with none may be a stream, which pauses after any burst.
     step_began: Option<Instant>,
-    is_backlog: bool,
+    /// It takes no disk while more than one such part of the budget is in use.
+    divisor: Option<u64>,
 }
 
 /// The connection has used up its share of the disk, or the disk has failed.
@@ -88,12 +89,17 @@ impl Tape {
             Some(_) => STEP_BYTES,
         };
         let step_began = expected.map(|_| Instant::now());
-        Self { share, filed: None, tail: Tail::default(), most_in_memory, step_began, is_backlog: false }
+        Self { share, filed: None, tail: Tail::default(), most_in_memory, step_began, divisor: None }
     }
 
     /// For what a client has yet to read. That cannot be made to give way, so it leaves half of the disk to uploads.
     pub(crate) fn backlog(share: Share) -> Self {
-        Self { is_backlog: true, ..Self::new(share, None) }
+        Self { divisor: Some(2), ..Self::new(share, None) }
+    }
+
+    /// A backlog whose response can go on without it. It leaves half of the backlogs' room to those that would fail.
+    pub(crate) fn dispensable_backlog(share: Share) -> Self {
+        Self { divisor: Some(4), ..Self::new(share, None) }
     }
 
     pub(crate) fn len(&self) -> u64 {
@@ -165,10 +171,10 @@ impl Tape {
     async fn file(&mut self, parts: [Bytes; 2]) -> io::Result<()> {
         let length: usize = parts.iter().map(Bytes::len).sum();
         let was_quick = self.step_began.is_some_and(|began| began.elapsed() < QUICK_STEP);
-        if self.is_backlog {
+        if let Some(divisor) = self.divisor {
             let disk = &self.share.spool.0;
             disk.review_budget(length as u64).await;
-            if disk.would_pass_half(length as u64) {
+            if disk.would_pass_part(divisor, length as u64) {
                 return Err(io::ErrorKind::QuotaExceeded.into());
             }
         }

@@ -11,7 +11,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
 use crate::http2::Backend;
-use crate::support::{PAID, Site, client_tls, folder, get, one_route, payment, request, soon};
+use crate::support::{Mock, PAID, Site, client_tls, folder, get, one_route, payment, request, soon};
 
 pub(crate) async fn dial(site: &Site, alpn: &[u8]) -> TlsStream<TcpStream> {
     let tcp = TcpStream::connect(site.edge.local_addr()).await.unwrap();
@@ -272,4 +272,26 @@ async fn an_http_1_0_client_gets_a_length_or_an_error_unless_the_response_is_a_s
         }
         assert!(expected.iter().all(|part| head.contains(part)), "{head}");
     }
+}
+
+#[tokio::test]
+async fn a_held_success_that_nobody_reads_leaves_room_for_an_http_1_0_clients_response() {
+    const PAGE: usize = 2 << 20;
+    let mut backend = Mock::start();
+    let site = Site::start(&format!("spool_budget = '16MiB'\n{}", one_route(&[&backend.url], ""))).await;
+    let unread = site.open(request("POST", "/", &[], "a question"));
+    let mut export = backend.next().await;
+    let text = format!("HTTP/1.1 200 \r\ncontent-length: {}\r\n\r\n{}", 64 << 20, "x".repeat(12 << 20));
+    tokio::spawn(async move {
+        export.write(text).await;
+        std::future::pending::<()>().await;
+    });
+    let _unread = soon("the head", unread).await.unwrap().unwrap();
+
+    let page = site.send_http1("GET / HTTP/1.0\r\nhost: a\r\n\r\n");
+    let chunks = format!("{PAGE:x}\r\n{}\r\n0\r\n\r\n", "x".repeat(PAGE));
+    backend.next().await.write(format!("HTTP/1.1 200 \r\ntransfer-encoding: chunked\r\n\r\n{chunks}")).await;
+    let page = page.await.unwrap();
+    let (head, body) = page.split_once("\r\n\r\n").unwrap();
+    assert_eq!(body.len(), PAGE, "{head}");
 }
