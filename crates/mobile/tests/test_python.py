@@ -44,7 +44,7 @@ class Binding(unittest.IsolatedAsyncioTestCase):
     async def test_the_bindings_own_question_to_an_edge_leaves_no_record(self):
         records = self.client.records()
         self.assertIsNotNone(await self.client.live_peer(Request(url=URL + "/")))
-        await self.get("/")
+        await self.count()
         self.assertEqual((await anext(records)).method, "GET")
 
     async def count(self):
