@@ -10,6 +10,7 @@ The others lost something besides payments: a host's scope, the end of a move, t
 
 **An import is checked against the ledger.** The export starts before the backup, so the ledger holds some of its keys. A column or a host that is wrong as a whole then matches nothing, whatever changed it.
 That does not catch a change to only some rows, such as one rounded user. So the reader keeps its refusals too.
+Where a change can be undone, the import stores each spelling instead: the forms of a UUID, and a number with leading zeros. To refuse a partial overlap would need the time of each row, which exports lack.
 
 **The permission is recorded.** The charter lists the hosts that were imported since the last loss, and each new loss empties the list. `--accept-loss` reads that.
 
@@ -30,10 +31,17 @@ No format changed. The charter has one more field at its end, which a command of
 
 ## What stays open
 
-These designs were worked through against the code. None was built.
+These designs were worked through against the code. Only the first was built.
 
 **F3042, an operator's response from 0.5.0 stays unencrypted.** A finished record holds no public key of its payer, and not its key's text, so the migration has nothing to encrypt for.
 Its fingerprint would serve, since only the payer can work that out again, if the record then kept only a hash of it. But a question carries no request, so it would lose the receipt. It also needs a variant that 0.6.0 cannot read, and a scan of every result.
+[A prototype](studies/0.5.0/sealing-old-responses.patch) did that for results of format 2, on SQLite. The backup no longer held the receipt, a retry got it, and another body got 422. It was not kept:
+
+- An edge of 0.6.0, which shares format 3, answered that key with 503.
+- `migrate` took 30 s for 300,000 results, against 0.4 s, unoptimised on a busy machine. A day at 10,000 payments a second has 864 million. A filter in the store would cut that.
+- By its code, a question that has no pinned request gets 410 `withheld`, where it got the receipt.
+
+It belongs in the next change of format, which shuts 0.6.0 out anyway.
 Dropping the response loses stored data. So it stays readable until it expires, one retention after the upgrade at most.
 
 **F3043, a snapshot of the whole machine.** Only a phone has seen the lost commits. Its reading could declare the loss, if an edge had signed it together with the store's identity.
