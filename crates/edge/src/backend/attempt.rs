@@ -31,6 +31,8 @@ pub(super) struct Attempt {
     terms: Terms,
     /// What a login or an upgrade leaves on a connection must reach no other client, whether or not it succeeds.
     is_private: bool,
+    /// Its connection was open already, so the backend may just have closed it as idle.
+    pub(super) is_on_kept: bool,
     /// When it began to go out. Until then nothing can have run.
     sent: Option<Instant>,
 }
@@ -77,7 +79,8 @@ impl Attempt {
             Connect::Ready(connection) => Link::Open(connection),
             Connect::Opening(opening) => Link::Opening(opening),
         };
-        Self { slot, link, terms, is_private, sent: None }
+        let is_on_kept = matches!(link, Link::Open(_));
+        Self { slot, link, terms, is_private, is_on_kept, sent: None }
     }
 
     pub(super) fn backend(&self) -> &Arc<Backend> {

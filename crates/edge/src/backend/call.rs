@@ -290,9 +290,17 @@ impl Call {
         limit_at: Instant,
     ) -> Progressed {
         let backend = attempt.backend();
+        let is_sticky = attempt.slot.is_sticky();
         match outcome {
             Outcome::Unreachable(_) | Outcome::TurnedDown(Unprocessed::Handshake(_)) => {
                 self.tried.unreachable.push(backend.clone())
+            }
+            // These may be an idle close, which must not part a client from its session.
+            Outcome::TurnedDown(_) if is_sticky => {}
+            Outcome::Broken(_) if is_sticky && attempt.is_on_kept => {
+                if matches!(self.delivery, Delivery::Repeatable(_)) {
+                    self.history.excuse_breakage();
+                }
             }
             Outcome::TurnedDown(_) | Outcome::Broken(_) => self.tried.failed.push(backend.clone()),
             // Nothing ties the request to this backend any longer, so it starts afresh.

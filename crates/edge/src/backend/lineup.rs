@@ -135,8 +135,7 @@ impl Lineup {
             let health = upstream.backend.health();
             let rank = Rank {
                 is_down: health > Health::Ejected,
-                // A failed attempt may have met an idle close. Only a backend's health moves its clients.
-                has_failed: client.is_none() && has_failed(upstream),
+                has_failed: has_failed(upstream),
                 health,
                 // A client's session is at its own backend, so it waits for a place there.
                 is_full: client.is_none() && is_full(upstream),

@@ -18,6 +18,8 @@ const MAX_TURNED_DOWN: u8 = 4;
 pub(super) struct History {
     turned_down: u8,
     may_have_run: bool,
+    breakages: u8,
+    has_excuse: bool,
     /// A hedge is not one of the attempts, so it uses up no repeat. It may have run all the same.
     has_sent_hedge: bool,
 }
@@ -27,7 +29,7 @@ pub(super) struct History {
 pub(super) enum Before {
     Nothing,
     TurnedDown,
-    /// A connection broke under it, perhaps over a stranger's resets. This attempt is its last.
+    /// A connection broke under it, perhaps over a stranger's resets.
     Breakage,
 }
 
@@ -47,6 +49,11 @@ impl History {
     /// What the client is told when there is no further attempt, for this `reason`.
     pub(super) fn give_up(&self, reason: Refusal) -> Refusal {
         if self.may_have_run { Refusal::BACKEND_FAILED } else { reason }
+    }
+
+    /// Lets one breakage use up no repeat, so that another backend can still be asked after the same one.
+    pub(super) fn excuse_breakage(&mut self) {
+        self.has_excuse = true;
     }
 
     pub(super) fn note_hedge_sent(&mut self) {
@@ -77,8 +84,10 @@ impl History {
                 false => Err(self.give_up(Refusal::BACKEND_BUSY)),
             },
             Outcome::Broken(_) => {
-                let is_first = !std::mem::replace(&mut self.may_have_run, true);
-                if is_first && may_repeat && upload.repeat() { Ok(()) } else { Err(Refusal::BACKEND_FAILED) }
+                self.may_have_run = true;
+                self.breakages += 1;
+                let has_turn = self.breakages <= 1 + u8::from(self.has_excuse);
+                if has_turn && may_repeat && upload.repeat() { Ok(()) } else { Err(Refusal::BACKEND_FAILED) }
             }
             Outcome::UploadFailed => Err(Refusal::UPLOAD_FAILED),
             Outcome::Starved => Err(Refusal::UPLOAD_STALLED),

@@ -437,6 +437,10 @@ impl Slot {
         Connect::Opening(Box::pin(async move { upstream.confirm_or_dial(rested, takes, &company).await }))
     }
 
+    pub(super) fn is_sticky(&self) -> bool {
+        self.client.is_some()
+    }
+
     /// Sends no more requests on a connection that has failed one. Those under way carry on.
     pub(super) fn retire(&self, connection: Option<&Connection>) {
         if let Some(Connection::Http2(failed, _)) = connection {

@@ -101,7 +101,9 @@ impl Arrival {
     pub(crate) async fn prove(&mut self, parts: &Parts, config: &Config) -> io::Result<()> {
         let ledger = &parts.payments.ledger;
         if let Some(service) = &mut self.service {
-            config.check_dates(&service.lapsed_chains).map_err(io::Error::other)?;
+            if service.names_lapsed_chains {
+                config.check_dates(&service.lapsed_chains).map_err(io::Error::other)?;
+            }
             parts.backends.survey(&service.failing_backends).await;
             let limit = Instant::now() + PROOF_LIMIT;
             while let Some(lack) = lack(service, parts).await? {

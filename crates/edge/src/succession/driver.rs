@@ -348,6 +348,7 @@ impl Succession {
             service = Some(Service {
                 reached_pools,
                 lapsed_chains,
+                names_lapsed_chains: true,
                 staffed_pools: staffed.map(|pool| pool.name.clone()).collect(),
                 testimony,
                 pulse: pulse(parts),

@@ -104,6 +104,9 @@ pub(crate) struct Service {
     /// The hashes of its chains of certificates that are out of date.
     #[prost(bytes, repeated, tag = "21")]
     pub(crate) lapsed_chains: Vec<Vec<u8>>,
+    /// Without this, an empty `lapsed_chains` says nothing.
+    #[prost(bool, tag = "22")]
+    pub(crate) names_lapsed_chains: bool,
 }
 
 #[derive(Clone, PartialEq, Message)]

@@ -451,6 +451,28 @@ async fn a_sticky_client_stays_with_a_backend_that_closes_a_kept_connection() {
 }
 
 #[tokio::test]
+async fn a_sticky_read_goes_elsewhere_once_a_new_connection_has_broken() {
+    let (mut one, mut other) = (Mock::start(), Mock::start());
+    let site = Site::start(&one_route(&[&one.url, &other.url], STICKY)).await;
+    let first = site.send(get("/"));
+    let (exchange, is_at_one) =
+        tokio::select! { it = one.next() => (it, true), it = other.next() => (it, false) };
+    let (mut home, mut away) = if is_at_one { (one, other) } else { (other, one) };
+    away.always("away");
+    exchange.ok("home").await;
+    first.await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            drop(home.next().await);
+        }
+    });
+    // The first meets a kept connection, and the second a new one.
+    for _ in 0..2 {
+        assert_eq!(site.ask(get("/")).await.body, "away");
+    }
+}
+
+#[tokio::test]
 async fn a_sticky_pool_ejects_a_backend_for_many_clients_errors_and_not_for_one_clients() {
     let [(one, one_url), (other, other_url)] = [vacant(), vacant()];
     for (socket, name) in [(one, "one"), (other, "other")] {

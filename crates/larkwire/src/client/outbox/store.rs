@@ -3,9 +3,9 @@
 //! A file is written whole under another name, and then renamed, so a kill or a full disk leaves the old entry or the
 //! new. Every change and listing is made in [`Store::locked`], and a sender holds the lock on `send.lock` throughout.
 
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -239,9 +239,23 @@ impl FileId {
 /// not pass for a copy, so it is emptied.
 fn supersede(path: &Path, change: impl FnOnce() -> Result<(), OutboxError>) -> Result<(), OutboxError> {
     let has_links = fs::metadata(path).is_ok_and(|file| file.nlink() > 1);
-    let linked = has_links.then(|| File::options().write(true).open(path)).transpose().map_err(at(path))?;
+    let linked = has_links.then(|| open_to_empty(path)).transpose().map_err(at(path))?;
     change()?;
     linked.map_or(Ok(()), |file| file.set_len(0).and_then(|()| file.sync_all()).map_err(at(path)))
+}
+
+/// Links share their mode, so a backup that was made read-only has made the entry so too.
+fn open_to_empty(path: &Path) -> io::Result<File> {
+    let open = || File::options().write(true).open(path);
+    match open() {
+        Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+            let before = fs::metadata(path)?.permissions();
+            fs::set_permissions(path, Permissions::from_mode(0o600))?;
+            let opened = open();
+            fs::set_permissions(path, before).and(opened)
+        }
+        opened => opened,
+    }
 }
 
 /// `None` for what is no ID, such as a path.
