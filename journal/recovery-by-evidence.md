@@ -35,7 +35,7 @@ These designs were worked through against the code. Only the first was built.
 
 **F3042, an operator's response from 0.5.0 stays unencrypted.** A finished record holds no public key of its payer, and not its key's text, so the migration has nothing to encrypt for.
 Its fingerprint would serve, since only the payer can work that out again, if the record then kept only a hash of it. But a question carries no request, so it would lose the receipt. It also needs a variant that 0.6.0 cannot read, and a scan of every result.
-[A prototype](studies/0.5.0/sealing-old-responses.patch) did that for results of format 2, on SQLite. The backup no longer held the receipt, a retry got it, and another body got 422. It was not kept:
+[A prototype](sealing-old-responses.patch) did that for results of format 2, on SQLite. The backup no longer held the receipt, a retry got it, and another body got 422. It was not kept:
 
 - An edge of 0.6.0, which shares format 3, answered that key with 503.
 - `migrate` took 30 s for 300,000 results, against 0.4 s, unoptimised on a busy machine. A day at 10,000 payments a second has 864 million. A filter in the store would cut that.
