@@ -6,6 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use larkwire::server::Stats;
 use larkwire::tls::ClientTls;
 use larkwire_runtime::net::Network;
 use rcgen::{CertifiedKey, KeyPair};
@@ -26,6 +27,8 @@ use crate::world::{is_stormy, world};
 const CERTIFICATES: usize = 3;
 /// A connection that has been silent for 10 s makes way for a new one.
 const UNTIL_CONNECTIONS_MAKE_WAY: Duration = Duration::from_secs(11);
+/// An edge's counters are read every 50 ms.
+const UNTIL_IT_HAS_COUNTED: Duration = Duration::from_millis(100);
 /// An edge's lines before a rotation, and after each of its first two steps.
 const STEPS: [&str; 3] = [
     "secret_file = '../secret-0'",
@@ -146,11 +149,17 @@ impl Keys {
                 // The last round's connections may fill a small budget. Then they must make way.
                 sleep(UNTIL_CONNECTIONS_MAKE_WAY).await;
                 memory.check_refusal(edge, &before);
+                let asked = |it: &Stats| it.requests + it.shed_bulk + it.shed_interactive;
+                let is_probed = asked(&memory.last_look()) > asked(&before);
                 let before = memory.last_look();
                 sight = self.visit(&self.client(), edge).await;
                 // But those of its neighbours are never silent, while they probe it.
-                if sight.is_none() && world().settings.caching.is_shared && before.tcp_connections > 0 {
-                    sleep(UNTIL_CONNECTIONS_MAKE_WAY).await;
+                if sight.is_none()
+                    && world().settings.caching.is_shared
+                    && before.tcp_connections > 0
+                    && is_probed
+                {
+                    sleep(UNTIL_IT_HAS_COUNTED).await;
                     memory.check_refusal(edge, &before);
                     continue;
                 }

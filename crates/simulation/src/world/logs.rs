@@ -66,8 +66,8 @@ impl Fields {
         let head = self.time("head_us").expect("a response that was delivered had a head");
         // But a copy of early data is put straight into the edge's inbox.
         let radios = &world().phones[call.phone].radios;
-        let is_copied = radios.iter().any(|radio| radio.copies.were_delivered_since(call.began));
-        let way_there = if is_copied { Duration::ZERO } else { round_trip / 2 };
+        let copies = radios.iter().filter_map(|radio| radio.copies.first_delivery_after(call.began));
+        let way_there = copies.fold(round_trip / 2, Duration::min);
         let is_true =
             head + round_trip <= delivered + Duration::from_micros(1) && delivered + way_there <= since_sent;
         check!(

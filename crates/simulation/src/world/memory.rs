@@ -68,7 +68,9 @@ pub(crate) async fn check_for_leaks() {
             if stats.memory_lent > 0 {
                 idle_since[index] = now;
             }
-            let since = if stats.memory_lent > 0 { off_since } else { idle_since[index] + LOOK_EVERY };
+            let only_idles_over_tcp =
+                stats.memory_lent == 0 && stats.connections == 0 && stats.tcp_connections > 0;
+            let since = if only_idles_over_tcp { idle_since[index] + LOOK_EVERY } else { off_since };
             let holds = stats.memory_reserved + stats.memory_lent > 0;
             let may_hold = now < since + UNTIL_ALL_HAVE_ENDED;
             check!(WORLD, !holds || may_hold, "edge-{index} has no clients: {}", summary(&stats));

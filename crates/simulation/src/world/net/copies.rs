@@ -1,6 +1,6 @@
 //! A network that keeps the first flights of a phone's connections, and later delivers them again, to every edge.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const MOST_KEPT: usize = 40;
 #[derive(Default)]
 pub(crate) struct Copies {
     kept: RefCell<VecDeque<Datagram>>,
-    delivered_at: Cell<Option<Duration>>,
+    delivered_at: RefCell<Vec<Duration>>,
 }
 
 impl Copies {
@@ -30,13 +30,13 @@ impl Copies {
         }
     }
 
-    /// Whether any has overtaken the link since `time`.
-    pub(crate) fn were_delivered_since(&self, time: Duration) -> bool {
-        self.delivered_at.get() >= Some(time)
+    /// How long after `time` any first overtook the link.
+    pub(crate) fn first_delivery_after(&self, time: Duration) -> Option<Duration> {
+        self.delivered_at.borrow().iter().find_map(|at| at.checked_sub(time))
     }
 
     pub(crate) fn deliver(&self) {
-        self.delivered_at.set(Some(kernel::elapsed()));
+        self.delivered_at.borrow_mut().push(kernel::elapsed());
         for inbox in world().edges.iter().filter_map(|edge| edge.port.borrow().upgrade()) {
             self.kept.borrow().iter().for_each(|datagram| inbox.push(datagram.clone()));
         }
