@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Response, Uri};
 use http_body::Body as _;
 use larkwire_h3::{Field, Profile, Sensitivity};
 use larkwire_runtime::{Body, message, semantics};
-use larkwire_server::{Allowance, Interim, Peer, Protocol, RawTarget, Upgrade};
+use larkwire_server::{Allowance, Interim, Peer, Protocol, RawTarget, Software, Upgrade};
 
 use crate::fields::Fields;
 use crate::headers::{self, Removed};
@@ -48,6 +48,8 @@ pub(crate) struct Head {
     pub(crate) flow: Flow,
     /// `None` for a request of the edge's own.
     pub(crate) peer: Option<Peer>,
+    /// Present for a client's write.
+    pub(crate) software: Option<Software>,
     /// The start of the hash of its verified user.
     pub(crate) user: Option<[u8; 8]>,
     pub(crate) interim: Option<Interim>,
@@ -138,6 +140,7 @@ impl Head {
             profile: request.allowance.profile(),
             flow,
             peer: Some(*peer),
+            software: request.software,
             user: None,
             interim: request.interim,
             allowance: Some(request.allowance),
@@ -180,6 +183,7 @@ impl Head {
             upgrade: None,
             length: None,
             takes_trailers: false,
+            software: None,
             flow: Flow::Whole,
             peer: None,
             user: None,
@@ -356,6 +360,7 @@ impl Head {
             raw_target: self.raw_target.clone(),
             rewritten: self.rewritten.clone(),
             takes_trailers: self.takes_trailers,
+            software: self.software,
             peer: self.peer,
             user: self.user,
             trail: self.trail.clone(),

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use http::HeaderMap;
 use http_body::Frame;
 use larkwire_runtime::BoxError;
+use larkwire_server::Software;
 
 use super::connection::Connection;
 use super::transport::{BLIND_READ_BYTES, Uploaded};
@@ -19,8 +20,10 @@ use crate::progress::{Progress, unless_stalled};
 use crate::refusal::Refusal;
 use crate::spool::{Share, Tape};
 
-/// The most of a response that waits for its end.
+/// The most of a response that waits for its end, for a client that takes the rest as it comes.
 const MAX_HELD_BYTES: u64 = 64 << 20;
+/// Larkwire's client would go on waiting for the end, in a phone's memory, and fail.
+const MAX_HELD_BYTES_FOR_APPS: u64 = 4 << 30;
 
 /// What has come of a response's body, whose head has not been passed on.
 pub(super) struct Early {
@@ -69,8 +72,10 @@ impl Early {
         &mut self,
         connection: &mut Connection,
         limit: Duration,
+        client: Software,
     ) -> Result<(), Refusal> {
-        while self.reading == Reading::On && self.tape.len() <= MAX_HELD_BYTES {
+        let most = if client == Software::Other { MAX_HELD_BYTES } else { MAX_HELD_BYTES_FOR_APPS };
+        while self.reading == Reading::On && self.tape.len() <= most {
             let read = poll_fn(|cx| connection.poll_frame(cx, || BLIND_READ_BYTES));
             let frame = unless_stalled(limit, || false, read).await.ok_or(Refusal::BACKEND_TIMEOUT)?;
             self.keep(frame.map_err(|_| Refusal::BACKEND_FAILED)?).await;

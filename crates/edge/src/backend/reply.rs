@@ -8,7 +8,7 @@ use futures_util::future::BoxFuture;
 use http::{Method, Response, StatusCode};
 use larkwire_h3::{Field, Timeouts};
 use larkwire_runtime::{Body, semantics};
-use larkwire_server::Protocol;
+use larkwire_server::{Protocol, Software};
 
 use super::attempt::Answer;
 use super::connection::Connection;
@@ -119,6 +119,7 @@ impl Answered<'_> {
             return Relaying::Now(Ok(Reply { source, ..Reply::new(head, body, ending, is_repeat) }));
         }
         let share = self.order.share();
+        let client = request.software.unwrap_or(Software::Other);
         Relaying::Later(Box::pin(async move {
             let mut early = match awaits_upload {
                 true => {
@@ -127,7 +128,7 @@ impl Answered<'_> {
                 false => Early::new(share),
             };
             if awaits_end {
-                early.read_on(&mut connection, plan.body_timeout).await?;
+                early.read_on(&mut connection, plan.body_timeout, client).await?;
             }
             let body = Download::after(early, connection, slot, plan);
             Ok(Reply { source, ..Reply::new(head, body, ending, is_repeat) })

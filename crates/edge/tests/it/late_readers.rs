@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket};
 use tokio::time::{sleep, timeout};
 
 use crate::http2::Backend;
-use crate::support::{Site, long_channel, one_route, payment, request, soon};
+use crate::support::{Mock, Site, long_channel, one_route, payment, request, soon};
 
 const ACCEPTED: &str = "HTTP/1.1 202 \r\ncontent-length: 0\r\n\r\n";
 const LATER: Duration = Duration::from_millis(500);
@@ -321,7 +321,8 @@ async fn a_success_that_breaks_off_becomes_a_whole_502() {
 #[tokio::test]
 async fn a_success_that_is_too_long_to_hold_comes_whole_and_does_not_say_that_the_upload_is_over() {
     for (length, is_over) in [(1 << 20, true), (66 << 20, false)] {
-        let (site, mut backend) = Site::with_mock("").await;
+        let mut backend = Mock::start();
+        let site = Site::start(&format!("spool_budget = '200MiB'\n{}", one_route(&[&backend.url], ""))).await;
         let opened = site.open(request("POST", "/", &[], "a question"));
         let mut exchange = backend.next().await;
         let head = format!("HTTP/1.1 200 \r\ncontent-length: {length}\r\n\r\n");
@@ -332,6 +333,28 @@ async fn a_success_that_is_too_long_to_hold_comes_whole_and_does_not_say_that_th
         };
         assert_eq!(tokio::join!(exchange.write(head + &"x".repeat(length)), read).1, length);
     }
+}
+
+#[tokio::test]
+async fn a_success_of_over_64_mib_is_held_for_an_app_and_flows_to_a_third_party() {
+    const LENGTH: usize = 66 << 20;
+    let mut backend = Mock::start();
+    let site = Site::start(&format!("spool_budget = '1GiB'\n{}", one_route(&[&backend.url], ""))).await;
+    let response = format!("HTTP/1.1 200 \r\ncontent-length: {LENGTH}\r\n\r\n{}", "x".repeat(LENGTH));
+
+    let client = site.client();
+    let read = async {
+        let response = client.send(request("POST", "/", &[], "a question")).await.unwrap();
+        response.into_body().bytes(LENGTH).await.unwrap().len()
+    };
+    assert_eq!(tokio::join!(async { backend.next().await.write(&response).await }, read).1, LENGTH);
+
+    let text =
+        site.send_http1("POST / HTTP/1.1\r\nhost: a\r\nconnection: close\r\ncontent-length: 1\r\n\r\nq");
+    backend.next().await.write(&response).await;
+    let text = text.await.unwrap();
+    let (head, body) = text.split_once("\r\n\r\n").unwrap();
+    assert!(!head.contains("larkwire-upload") && body.len() == LENGTH, "{head}");
 }
 
 #[tokio::test]

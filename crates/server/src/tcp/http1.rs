@@ -123,7 +123,7 @@ where
     linger.set(None);
     let patience =
         Patience { while_wanted: client.limits.stall.get(), linger: client.config.handshake_limit };
-    carry(tunnel, parts.read_buf, parts.io.into_inner(), patience).await
+    carry(tunnel, parts.read_buf, parts.io.into_inner(), patience, seldom(client.dismissed())).await
 }
 
 /// Answers the connection's request of this `number`, counted from 1.
@@ -216,12 +216,13 @@ fn names_upgrade(connection: &HeaderValue) -> bool {
         .any(|option| option.trim_ascii().eq_ignore_ascii_case(b"upgrade"))
 }
 
-/// Carries bytes both ways. `early` came with the request.
+/// Carries bytes both ways. `early` came with the request. Once `dismissed`, a half-closed tunnel only lingers.
 async fn carry<B>(
     (outgoing, incoming): Tunnel<B>,
     early: Bytes,
     stream: impl AsyncRead + AsyncWrite,
     patience: Patience,
+    dismissed: impl Future<Output = ()>,
 ) -> Result<(), BoxError>
 where
     B: http_body::Body<Data = Bytes, Error: Into<BoxError>>,
@@ -257,9 +258,11 @@ where
     };
     let while_wanted = async {
         let Some(incoming) = wanted.upgrade().filter(|_| written.is_ok()) else { return false };
+        let mut dismissed = pin!(dismissed);
         loop {
             tokio::select! {
                 () = &mut read => return true,
+                () = &mut dismissed => return false,
                 () = incoming.closed() => return false,
                 () = sleep(patience.while_wanted) => if !moved.take() { return false },
             }
@@ -289,7 +292,18 @@ mod tests {
             assert_eq!(service.recv().await.unwrap(), "bye");
             service.close();
         };
-        tokio::join!(carry(tunnel, Bytes::new(), stream, patience), ends).0.unwrap();
+        tokio::join!(carry(tunnel, Bytes::new(), stream, patience, std::future::pending()), ends).0.unwrap();
         assert!(began.elapsed() < Duration::from_secs(100), "it outlived its service");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_half_closed_tunnel_with_a_silent_client_holds_up_no_drain() {
+        let (_client, stream) = tokio::io::duplex(100);
+        let (incoming, _service) = mpsc::channel(1);
+        let patience = Patience { while_wanted: Duration::from_secs(300), linger: Duration::from_secs(10) };
+        let began = tokio::time::Instant::now();
+        let tunnel: Tunnel<Body> = (Either::Right(Full::from("last")), incoming);
+        carry(tunnel, Bytes::new(), stream, patience, sleep(Duration::from_secs(5))).await.unwrap();
+        assert_eq!(began.elapsed(), Duration::from_secs(15));
     }
 }
