@@ -9,7 +9,7 @@ import socket
 import ssl
 import time
 
-from kits.operator import put, reload
+from kits.operators import put, reload
 from rig import CA, CONTROL, Backend, Edge, main, need
 
 FIRST = "secret-1" if CONTROL else "key.pem"

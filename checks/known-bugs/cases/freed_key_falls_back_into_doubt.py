@@ -2,7 +2,7 @@
 """A handler commits its row and dies before it charges. Settling answers 503 for that row, so an operator looks the
 payment up, and frees its key by the runbook. The retry should run. It meets the same row, gets 409, and is a new doubt.
 
-It also passes if the command refuses, or says that the backend's row has to go. --control dies before the row.
+It also passes if the command refuses. --control dies before the row.
 """
 
 import json
@@ -26,8 +26,8 @@ def shows():
     for doubt in map(json.loads, edge.doubts()):
         words = ["resolve", name, "--did-not-run", "--claim", doubt["claim"], "--ledger", edge.ledger]
         freed = command(LARKWIRE, "ledger", *words)
-        print("the operator:", said := freed.body.decode() + freed.error)
-        if freed.code or " row" in said:
+        print("the operator:", freed.body.decode() + freed.error)
+        if freed.code:
             return False
     print("the retry:", (retry := edge.pay(name)).text, "\ndoubts:", len(edge.doubts()))
     return retry.status != 201

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A backend chooses its handler by a version header. The new version keeps rows, and the old one does not. The new one's
+"""A backend chooses its handler by a header of its own. The new version keeps rows, and the old one does not. The new one's
 success is taken for the old one's proof, so the old one's first payment, which charges and breaks, is charged again.
 
 --control puts the version in the path.
@@ -13,7 +13,7 @@ class Versions(Till):
     old = []  # noqa: RUF012
 
     def handle(self, request):
-        if request.headers.get("api-version") != "1":
+        if request.headers.get("x-flow") != "1":
             return super().handle(request)
         self.old.append(request.body)
         return None if len(self.old) == 1 else reply(201)
@@ -21,9 +21,9 @@ class Versions(Till):
 
 def shows():
     edge, name = Edge(till := Versions(), SETTLING), key()
-    need(edge.pay(None, "-H", "api-version: 2").status == 201, "a first payment")
+    need(edge.pay(None, "-H", "x-flow: 2").status == 201, "a first payment")
     for _ in range(2):
-        print(edge.pay(name, "-H", "api-version: 1", path="/v1/pay" if CONTROL else "/pay").text)
+        print(edge.pay(name, "-H", "x-flow: 1", path="/v1/pay" if CONTROL else "/pay").text)
     print("charges:", len(till.old))
     return len(till.old) > 1
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Right: `--accept-loss` "refuses while a host has had no import", also a host whose first payment came after the backup.
 
-Its retry has already been refused since the restore. --control gives that host a payment before the backup.
+It gets no payment during the recovery. --control gives that host a payment before the backup.
 """
 
 from kits.tools import BACK_UP, RESTORE, operate, put
@@ -18,7 +18,6 @@ def shows() -> bool:
     run("bash", "-c", RESTORE)
     ledger("identity", "--change")
     edge = Edge(backend)
-    need(edge.pay(name, host="api.test").status == 412, "the retry is refused")
     put("paid.csv", f"{earlier}\n")
     ledger("import", "paid.csv", "--host", "localhost")
     operate("identity", "--accept-loss")

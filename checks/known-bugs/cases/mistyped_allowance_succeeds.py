@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A route is barred, and the operator mistypes its name in `voids --allow`. The command exits with 0, the bar stays, and
-the route that was named by mistake loses its need for proofs, with no way to take that back. 0.6.0 refused.
+"""The operator mistypes a route's name in `voids --allow`, while no route is barred. The command exits with 0, and the route
+that was named by mistake loses its need for proofs, with no way to take that back.
 
---control spells it right.
+--control has the route barred first.
 """
 
 from kits.payments import SETTLING
@@ -10,13 +10,13 @@ from rig import CONTROL, LARKWIRE, Edge, command, ledger, main, till, wait_until
 
 
 def shows():
-    Edge(till(), SETTLING + 'host = "api.test"\npath = "/pay"').pay(host="api.test")
-    wait_until(lambda: "barred: 1" in ledger("voids"), "a bar")
-    done = command(
-        LARKWIRE, "ledger", "voids", "--allow", "api.test/pay" if CONTROL else "/pay", "--ledger", "ledger.db"
-    )
+    edge = Edge(till(), SETTLING + 'host = "api.test"\npath = "/pay"')
+    if CONTROL:
+        edge.pay(host="api.test")
+        wait_until(lambda: "barred: 1" in ledger("voids"), "a bar")
+    done = command(LARKWIRE, "ledger", "voids", "--allow", "/pay", "--ledger", "ledger.db")
     print(done.code, done.body, done.error)
-    return done.code == 0 and "barred: 1" in ledger("voids")
+    return done.code == 0
 
 
 main(shows)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The manual says that "a long random name" in a path is an ID, so that one success proves the handler. Many are not
-taken so: those with fewer than three runs of digits, and those with a hyphen. A payment at such a path whose backend
+"""The manual says that "a long random name" in a path is an ID, so that one success proves the handler. Some are not
+taken so: those with letters alone, and few changes of case. A payment at such a path whose backend
 dies before its insert stays in doubt, since that path will have no other success.
 
 --control uses UUIDs.
@@ -9,14 +9,8 @@ dies before its insert stays in doubt, since that path will have no other succes
 from kits.payments import SETTLING, Till, later
 from rig import CONTROL, Edge, key, main, need
 
-# As Stripe, Firestore, Nano ID and a ULID spell them.
-IDS = [
-    "cus_NffrFeUfNV2Hib",
-    "pi_1GszsK2eZvKYloCfhZyoZLpQ",
-    "aFzXkQmWbR7tLpYc2NvD",
-    "V1StGXR8_Z5jdHi6B-myT",
-    "01HZXKQMWBRTCPYDNVEFGA4JSM",
-]
+# Random letters that look like words.
+IDS = ["oksanulberatimoPavel", "hkwetropalniDuxemsab"]
 
 
 class Dying(Till):

@@ -6,7 +6,7 @@ A reload changes `workers`, renames the only pool, and has a wrong port for its 
 
 import time
 
-from kits.operator import put, reload
+from kits.operators import put, reload
 from rig import CONTROL, Backend, Edge, curl, main, need, port
 
 

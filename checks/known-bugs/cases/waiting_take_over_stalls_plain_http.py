@@ -7,7 +7,7 @@ are asked for. --control leaves the second reload out.
 
 import time
 
-from kits.operator import put, reload
+from kits.operators import put, reload
 from rig import CONTROL, Backend, Edge, command, curl, in_background, main, need, port, reply, wait_until
 
 
