@@ -198,8 +198,9 @@ async fn a_former_primary_takes_a_copy_if_the_wal_that_its_rewind_needs_is_gone(
     run.lose_the_primary_with_wal_of_its_own().await;
     drop_the_wal_so_far(&run).await;
     let has_ended = run.first_to_log("pg_rewind: Done!");
-    // Its guard could otherwise notice that before the rewind begins.
-    let guards = run.prefix_hook(&old, "larkwire-guard", "import sys; 'follow' in sys.argv and sys.exit()");
+    // Its guard could otherwise notice that before the rewind begins, as could the one that a slow start launches.
+    let ends_both = "import sys; sys.argv[1] in ('follow', 'launch') and sys.exit()";
+    let guards = run.prefix_hook(&old, "larkwire-guard", ends_both);
     run.start_with_its_hooks(&old).await;
     has_ended.await;
     drop(guards);

@@ -183,7 +183,11 @@ fn start<S, B>(
             {
                 tracing::debug!(%error, "an HTTP/2 request failed");
                 if admission.is_owed_a_head() {
-                    streams.heads_written(id).await;
+                    tokio::select! {
+                        biased;
+                        _ = poll_fn(|cx| respond.poll_reset(cx)) => {}
+                        () = streams.head_read(id) => {}
+                    }
                 }
                 respond.send_reset(Reason::INTERNAL_ERROR);
                 streams.on_answer(id);
@@ -220,19 +224,19 @@ where
     while response.is_none() || !interim.is_empty() {
         // Cancellation is checked first, so a request that was reset on arrival never reaches the service.
         tokio::select! {
-                    biased;
-                    _ = poll_fn(|cx| respond.poll_reset(cx)) => {
-                        client.on_cancel();
-                        return Ok(());
-                    }
-                    head = poll_fn(|cx| interim.poll_next(cx)) => {
-                        streams.on_answer(id);
-                        let (mut head, ()) = head.into_parts();
-        keep_out_of_table(&mut head.headers, &head.extensions);
-        respond.send_informational(Response::from_parts(head, ()))?;
-                    }
-                    answered = &mut answer, if response.is_none() => response = Some(answered?),
-                }
+            biased;
+            _ = poll_fn(|cx| respond.poll_reset(cx)) => {
+                client.on_cancel();
+                return Ok(());
+            }
+            head = poll_fn(|cx| interim.poll_next(cx)) => {
+                streams.on_answer(id);
+                let (mut head, ()) = head.into_parts();
+                keep_out_of_table(&mut head.headers, &head.extensions);
+                respond.send_informational(Response::from_parts(head, ()))?;
+            }
+            answered = &mut answer, if response.is_none() => response = Some(answered?),
+        }
     }
     let response = response.expect("the loop ends only with one");
     let stall_limit = client.stall_limit(&response);

@@ -2,11 +2,13 @@
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
+use std::time::Duration;
 
 use h2::Reason;
 use larkwire_runtime::http2::sections::Observer;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep_until};
 
 use super::connection::section_cost;
 use crate::memory::{Account, Hold};
@@ -36,9 +38,13 @@ pub(super) struct Streams {
     data_frames: Cell<u64>,
 }
 
+/// As over HTTP/3.
+const TIME_TO_READ: Duration = Duration::from_millis(500);
+
 struct Open {
     is_answered: bool,
     has_final_head: bool,
+    final_head_written_at: Option<Instant>,
     /// Its client would send it again if it ended with no head, and it may have run.
     is_owed_a_head: bool,
     /// How many heads h2 has been given, and has yet to write.
@@ -76,6 +82,7 @@ impl Streams {
             Open {
                 is_answered: false,
                 has_final_head: false,
+                final_head_written_at: None,
                 is_owed_a_head: false,
                 queued_heads: 0,
                 awaits_heads: None,
@@ -119,13 +126,22 @@ impl Streams {
     }
 
     /// Returns once a reset would discard no head of the stream.
-    pub(super) async fn heads_written(&self, id: u32) {
+    async fn heads_written(&self, id: u32) {
         let (sender, written) = oneshot::channel();
         match self.open.borrow_mut().get_mut(&id) {
             Some(open) if open.queued_heads > 0 => open.awaits_heads = Some(sender),
             _ => return,
         }
         _ = written.await;
+    }
+
+    /// Returns once a browser has had time to give the response's head to its page, which a reset would prevent.
+    pub(super) async fn head_read(&self, id: u32) {
+        self.heads_written(id).await;
+        let written_at = self.open.borrow().get(&id).and_then(|open| open.final_head_written_at);
+        if let Some(written_at) = written_at {
+            sleep_until(written_at + TIME_TO_READ).await;
+        }
     }
 
     /// How many streams h2 may have kept after their end.
@@ -201,7 +217,10 @@ impl Observer for Streams {
             open.queued_heads = open.queued_heads.saturating_sub(1);
             if open.queued_heads == 0 {
                 open.awaits_heads = None;
-                open.is_owed_a_head &= !open.has_final_head;
+                if open.has_final_head {
+                    open.is_owed_a_head = false;
+                    open.final_head_written_at.get_or_insert_with(Instant::now);
+                }
             }
         }
     }
