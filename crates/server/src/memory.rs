@@ -22,10 +22,12 @@ const KIB: usize = 1024;
 pub(super) const DEFAULT_CONNECTION_LIMIT: usize = 128 * KIB * KIB;
 /// A quarter of this holds the largest body that the edge reads whole.
 const LEAST_CONNECTION_LIMIT: usize = 2 * KIB * KIB;
-/// However short memory is, a connection keeps this much of each part but the bulk one.
+/// However short memory is, a connection keeps this much of each part.
 const LEAST_SEND_BUFFER: usize = 16 * KIB;
 const LEAST_RECEIVE_BUFFER: usize = 128 * KIB;
 const LEAST_INTERACTIVE: usize = 64 * KIB;
+/// Room for one request over TCP, with its buffers and what its service reads ahead. [`Level::Shares`] still applies.
+const LEAST_TCP_BULK: usize = 96 * KIB;
 /// What [`Connection::buffered_bytes`] counts for an unread byte.
 const RECEIVED_COST: usize = 2;
 /// A connection that has been silent for this long loses only a handshake, or has most likely gone.
@@ -176,7 +178,8 @@ impl Account {
                 let least = LEAST_INTERACTIVE + LEAST_SEND_BUFFER + LEAST_RECEIVE_BUFFER;
                 (least.max(self.share() / 2), Level::Interactive)
             }
-            (false, _) => (self.share() / 2, Level::Shares),
+            (false, Transport::Quic) => (self.share() / 2, Level::Shares),
+            (false, Transport::Tcp) => (LEAST_TCP_BULK.max(self.share() / 2), Level::Shares),
         };
         let held = self.requests[usize::from(interactive)].load(Relaxed);
         (held.saturating_add(bytes) <= part && self.budget.excess(level, bytes) == 0)
@@ -361,6 +364,15 @@ mod tests {
         assert!(crowd[199].reserve(REQUEST_BYTES, true).is_some());
         let _interactive: Vec<_> = crowd.iter().map(|account| reserve_all(account, true)).collect();
         assert_eq!(budget.excess(Level::Interactive, 0), 0);
+    }
+
+    #[test]
+    fn a_small_budget_with_room_takes_a_bulk_request_over_tcp() {
+        let budget = budget(1400 * KIB);
+        let account = budget.open(500 * KIB, Transport::Tcp).unwrap();
+        let _request = account.reserve(48 * KIB, false).unwrap();
+        let _read_ahead = account.reserve(32 * KIB, false).unwrap();
+        assert!(account.reserve(48 * KIB, false).is_none());
     }
 
     #[test]

@@ -41,7 +41,7 @@ impl Ending {
     pub(super) async fn of_response(response: Response<Body>, call: Call) -> Self {
         match Verdict::from_headers(response.headers()) {
             // A proxy may have answered a question, which no backend does.
-            None if call == Call::Ask => {
+            None if call.is_question() => {
                 let status = response.status();
                 in_doubt(status, format!("its status was asked for, and the answer was {status}"))
             }

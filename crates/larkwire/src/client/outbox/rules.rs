@@ -39,6 +39,8 @@ pub(super) enum Call {
     Resume,
     /// Its time has passed, or it is a copy, so ask for its status, which runs nothing.
     Ask,
+    /// Sending it has met a conflict, so ask for its status. If that brings no end, it is sent again later.
+    Check,
 }
 
 /// What a call has heard in place of a backend's result.
@@ -58,8 +60,8 @@ pub(super) enum Next {
     /// Store it as refused.
     Refused,
     Unknown,
-    /// Its key has run on a route that now takes no payments, so only a question can bring its result.
-    Ask,
+    /// Its key may have run on a route that now takes no payments, and then only a question can bring its result.
+    Check,
     /// It stays first, with its handle.
     Keep,
     /// It stays first, as unsent.
@@ -81,11 +83,17 @@ pub(super) fn plan(stage: &Stage, is_copy: bool, has_expired: bool) -> Plan {
 }
 
 impl Call {
+    pub(super) fn is_question(self) -> bool {
+        matches!(self, Self::Ask | Self::Check)
+    }
+
     /// `has_not_run` is the client's word that no attempt of this call has run, or can.
     pub(super) fn judge(self, heard: Heard, has_not_run: bool) -> Next {
         let is_lasting = match heard {
             Heard::Verdict(Verdict::Completed, _) => return Next::Completed,
-            Heard::Verdict(Verdict::Unknown, StatusCode::CONFLICT) if self != Self::Ask => return Next::Ask,
+            Heard::Verdict(Verdict::Unknown, StatusCode::CONFLICT) if !self.is_question() => {
+                return Next::Check;
+            }
             Heard::Verdict(verdict, status) => self.is_lasting(verdict, status),
             Heard::Unsendable => true,
             Heard::Nothing => false,
@@ -102,6 +110,8 @@ impl Call {
     /// Whether the same answer would come later, and with another token.
     fn is_lasting(self, verdict: Verdict, status: StatusCode) -> bool {
         match verdict {
+            // Only the question is at fault, or has come too soon.
+            Verdict::Invalid | Verdict::Absent if self == Self::Check => false,
             // These find fault with the request itself. Any other may be about its token, a route or a starting backend.
             Verdict::Invalid => matches!(status.as_u16(), 400 | 402 | 406 | 409..=415 | 422 | 431),
             // Any other doubt is settled in time. An entry that has expired holds up no other for that.

@@ -118,8 +118,8 @@ impl Sender {
                             return Ok(Some(Fate::Completed { status }));
                         }
                         Next::Unknown => return Ok(Some(unknown(entry, error.cause()))),
-                        Next::Ask => {
-                            follow_up = Some(Plan::Call(Call::Ask));
+                        Next::Check => {
+                            follow_up = Some(Plan::Call(Call::Check));
                             continue;
                         }
                         Next::Keep => return Err(stuck(entry, error.with_outcome(Outcome::OutcomeUnknown))),
@@ -171,7 +171,9 @@ impl Sender {
                 self.end_by_expiry(&mut request, entry);
                 unless_slept_through(entry, &left, self.client.resume(handle_of(entry), request)).await
             }
-            Call::Ask => self.client.send(payments::status_query(handle_of(entry), request)).await,
+            Call::Ask | Call::Check => {
+                self.client.send(payments::status_query(handle_of(entry), request)).await
+            }
         };
         Ok(Some(match sent {
             Ok(response) => Ending::of_response(response, call).await,

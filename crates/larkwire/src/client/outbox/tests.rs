@@ -71,7 +71,7 @@ fn only_a_first_call_that_has_not_run_gives_its_handle_up() {
     let statuses = (300..600).map(|code| StatusCode::from_u16(code).unwrap());
     let verdicts = statuses.flat_map(|status| Verdict::ALL.map(|verdict| Heard::Verdict(verdict, status)));
     for heard in verdicts.chain([Heard::Nothing]) {
-        for call in [Call::First, Call::Resume, Call::Ask] {
+        for call in [Call::First, Call::Resume, Call::Ask, Call::Check] {
             for has_not_run in [false, true] {
                 let gives_up = matches!(call.judge(heard, has_not_run), Next::StartAfresh | Next::Refused);
                 assert!(!gives_up || call == Call::First && has_not_run, "{call:?} {heard:?}");
@@ -308,6 +308,14 @@ async fn no_attempt_leaves_after_its_time_by_the_devices_clock() {
 #[test]
 fn an_entry_whose_key_is_in_use_at_a_retired_route_is_asked_about() {
     let in_use = Heard::Verdict(Verdict::Unknown, StatusCode::CONFLICT);
-    assert_eq!(Call::Resume.judge(in_use, false), Next::Ask);
+    assert_eq!(Call::Resume.judge(in_use, false), Next::Check);
     assert_eq!(Call::Ask.judge(in_use, false), Next::Unknown);
+}
+
+#[test]
+fn an_entry_with_time_left_outlasts_a_question_that_brings_no_end() {
+    for (verdict, status) in [(Verdict::Unknown, 409), (Verdict::Unknown, 502), (Verdict::Absent, 404)] {
+        let heard = Heard::Verdict(verdict, StatusCode::from_u16(status).unwrap());
+        assert_eq!(Call::Check.judge(heard, false), Next::Keep, "{heard:?}");
+    }
 }
