@@ -302,11 +302,7 @@ impl Navigator {
         if let Some(detour) = &mut self.detour {
             self.parting.extend(detour.lane.leave_udp(&mut self.board));
         }
-        for parting in &self.parting {
-            if self.board.transport(parting.link) == Transport::Quic {
-                self.board.abandon(parting.link);
-            }
-        }
+        self.parting.iter_mut().for_each(|parting| parting.leave_udp(&mut self.board));
     }
 
     fn end_detour(&mut self) {

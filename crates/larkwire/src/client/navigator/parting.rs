@@ -108,6 +108,14 @@ impl Parting {
         Some(board.heard_at.map_or(began, |heard_at| heard_at.max(began)) + OFFLINE_AFTER)
     }
 
+    /// Its search may have found an edge over UDP, or be about to, so that starts again.
+    pub(super) fn leave_udp(&mut self, board: &mut Board) {
+        self.suspicion = None;
+        if board.transport(self.link) == Transport::Quic {
+            board.abandon(self.link);
+        }
+    }
+
     /// The link's edge has answered another socket.
     pub(super) fn on_edge_alive(&mut self, board: &mut Board) {
         if std::mem::take(&mut self.may_be_cut) {
