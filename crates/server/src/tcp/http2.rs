@@ -183,11 +183,7 @@ fn start<S, B>(
             {
                 tracing::debug!(%error, "an HTTP/2 request failed");
                 if admission.is_owed_a_head() {
-                    tokio::select! {
-                        biased;
-                        _ = poll_fn(|cx| respond.poll_reset(cx)) => {}
-                        () = streams.head_read(id) => {}
-                    }
+                    streams.head_read(id).await;
                 }
                 respond.send_reset(Reason::INTERNAL_ERROR);
                 streams.on_answer(id);
