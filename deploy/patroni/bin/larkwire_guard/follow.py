@@ -31,7 +31,7 @@ def follow(event: str) -> None:
     settings = Settings()
     # A guard that is at work has the old settings, and nothing else would object before the next failover.
     refuse(faults_of_settings(settings.config))
-    if event == "on_reload" and has_rival(settings):
+    if event == "on_reload" and (has_rival(settings) or follows_a_start()):
         return
     # A full disk must not stop the guard.
     with suppress(OSError):
@@ -86,6 +86,17 @@ def has_rival(settings: Settings) -> bool:
         return pid != os.getpid() and name == identity(pid) and time.time() - pulse.stat().st_mtime < SILENT_SECONDS
     except (OSError, IndexError, ValueError):
         return False
+
+
+def follows_a_start() -> bool:
+    """Whether Patroni has just started a guard for another event, which may have no pulse yet. Two would hold two trials."""
+    me = psutil.Process()
+    for sibling in psutil.Process(me.ppid()).children():
+        with suppress(psutil.Error):
+            words = sibling.cmdline()
+            if "follow" in words and "on_reload" not in words:
+                return bool(sibling.create_time() > me.create_time() - SILENT_SECONDS)
+    return False
 
 
 def beat(settings: Settings) -> None:
